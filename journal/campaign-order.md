@@ -37,3 +37,18 @@ At the low point 17 of 200 slots ran an experiment. A limit on solver jobs alone
 
 The oldest campaigns also wait for a slot in each round, because all experiments of a wave end together and younger campaigns take the slots within the seconds
 that the solver needs. Holding the slots meanwhile would cost about as much throughput as it saves waiting, by estimate; it is not built either.
+
+## Teams and priorities
+
+A merge check of over 33 experiments waited behind all older campaigns. Each pair of a team and a priority now has a share, by weighted start-time fair queueing, and the rules above
+apply within it. Strict priorities were not built, since a stream of checks would starve the night.
+
+The simulation had 200 workers, 8 campaigns that outlast the hour, and 20 checks in bursts of up to 5, 16 of them from two teams. Each check has 139 experiments in 3 rounds at 36 s, so it needs 108 s alone. One run each:
+
+| the checks have | their times | experiments of the night |
+| --- | --- | --- |
+| No team, which is the earlier order | 1,459 to 2,624 s for 6; 14 had not ended | 18,331 |
+| `--team` | 122 to 257 s | 17,119 |
+| `--team` and `--priority high` | 110 to 194 s | 17,119 |
+
+No slot is held for a check between its rounds, so one with more rounds waits up to an experiment's time in each.

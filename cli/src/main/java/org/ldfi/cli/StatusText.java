@@ -7,7 +7,9 @@ import java.io.PrintWriter;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.Priority;
 import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.Tenant;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.report.store.StoreJson;
 import org.ldfi.report.text.Formats;
@@ -20,7 +22,8 @@ final class StatusText {
     private StatusText() {}
 
     static String formatSummary(CampaignSummary summary) {
-        return "Campaign " + summary.getCampaignId() + " on " + sanitizeText(summary.getTargetName()) + ": "
+        return "Campaign " + summary.getCampaignId() + " on " + sanitizeText(summary.getTargetName())
+                + describeTenant(summary.getTenant()) + ": "
                 + describeState(summary) + "; " + formatCount(summary.getConfirmedFindingCount(), "finding")
                 + (summary.hasCompleteUpTo()
                         ? ", complete up to " + summary.getCompleteUpTo() + " of " + summary.getMaxFaults()
@@ -48,6 +51,10 @@ final class StatusText {
                 .put("id", summary.getCampaignId())
                 .put("key", summary.getSubmissionKey())
                 .put("target", summary.getTargetName())
+                .put("team", summary.getTenant().getTeam())
+                .put(
+                        "priority",
+                        TenantOptions.formatPriority(summary.getTenant().getPriority()))
                 .put("state", isRunning ? "running" : "ended")
                 .put("verdict", isRunning ? null : StoreJson.toLabel(ResultExporter.getVerdict(summary)))
                 .put("stop_reason", isRunning ? null : StoreJson.toLabel(ResultExporter.getStopReason(summary)))
@@ -74,6 +81,13 @@ final class StatusText {
                     .putPOJO("faults", finding.experiment().faults());
         }
         return json;
+    }
+
+    private static String describeTenant(Tenant tenant) {
+        return (tenant.getTeam().isEmpty() ? "" : " for " + tenant.getTeam())
+                + (tenant.getPriority() == Priority.PRIORITY_NORMAL
+                        ? ""
+                        : " at " + TenantOptions.formatPriority(tenant.getPriority()) + " priority");
     }
 
     private static String describeState(CampaignSummary summary) {

@@ -44,6 +44,9 @@ final class SubmissionOptions {
     @Mixin
     private CampaignOptions campaignOptions;
 
+    @Mixin
+    private TenantOptions tenantOptions;
+
     private RunDeadline deadline = RunDeadline.startClock(0);
 
     /**
@@ -180,6 +183,7 @@ final class SubmissionOptions {
         return campaignOptions
                 .toDefinition(options)
                 .setTarget(target.setVersion(targetVersion))
+                .setTenant(tenantOptions.createTenant())
                 .setSubmissionKey(UUID.randomUUID().toString())
                 .build();
     }

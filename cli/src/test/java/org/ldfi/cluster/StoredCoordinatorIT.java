@@ -157,7 +157,7 @@ class StoredCoordinatorIT {
         ObjectNode fields = parseObject(status);
         return fields.get("id").asInt() == RUNNING_CAMPAIGN_ID
                 ? fields.retain("key", "state", "experiment_count")
-                : fields.remove(List.of("round_count", "duplicate_result_count", "messages"));
+                : fields.remove(List.of("round_count", "duplicate_result_count", "messages", "team", "priority"));
     }
 
     private static ObjectNode parseObject(String json) {

@@ -1,11 +1,14 @@
 package org.ldfi.campaign.scheduler;
 
 import java.util.Collection;
+import org.ldfi.campaign.proto.Tenant;
 
 /**
- * Decides which campaign gets a free slot. Equal shares would finish all campaigns together, at the end, so the oldest
- * goes first. Two rules bound the wait of the others: campaigns that are still short precede it, and share the workers by
- * start-time fair queueing; and a campaign that has used up its turn moves behind all others.
+ * Decides which campaign gets a free slot. Tenants share the workers by weighted start-time fair queueing.
+ *
+ * <p>Within a tenant, equal shares would finish all campaigns together, at the end, so the oldest goes first. Two rules
+ * bound the wait of the others: campaigns that are still short precede it, and share the tenant's time equally; and a
+ * campaign that has used up its turn moves behind all others.
  */
 final class CampaignOrder {
     /** A turn is this much time of every slot. A campaign on a mesh of 180 services needs less on 200 workers. */
@@ -22,18 +25,35 @@ final class CampaignOrder {
         this.queues = queues;
     }
 
-    /** Moves {@code queue} behind all other campaigns. */
-    void startTurn(CampaignQueue queue) {
+    /** Gives {@code queue} the share of its campaign's tenant, and moves it behind all other campaigns. */
+    void addQueue(CampaignQueue queue) {
+        Tenant tenant = queue.campaign.getTenant();
+        queue.share = queues.stream()
+                .filter(other -> !other.equals(queue) && other.share.tenant.equals(tenant))
+                .map(other -> other.share)
+                .findFirst()
+                .orElseGet(() -> new TenantShare(tenant));
+        queue.virtualTimeUs = 0;
+        startTurn(queue);
+    }
+
+    private void startTurn(CampaignQueue queue) {
         queue.turnNumber = ++turnCount;
         queue.usedTimeBeforeTurnUs = queue.usedTimeUs;
     }
 
-    /** Signals that {@code queue} has work. A campaign earns no credit while it has none. */
+    /** Signals that {@code queue} has work. A campaign or a tenant earns no credit while it has none. */
     void updateVirtualTime(CampaignQueue queue) {
-        queue.virtualTimeUs = Math.max(queue.virtualTimeUs, virtualTimeUs);
+        queue.virtualTimeUs = Math.max(queue.virtualTimeUs, queue.share.campaignVirtualTimeUs);
+        queue.share.virtualTimeUs = Math.max(queue.share.virtualTimeUs, virtualTimeUs);
     }
 
     static boolean precedes(CampaignQueue first, CampaignQueue second) {
+        if (!first.share.equals(second.share)) {
+            return first.share.virtualTimeUs != second.share.virtualTimeUs
+                    ? first.share.virtualTimeUs < second.share.virtualTimeUs
+                    : first.share.costFactor < second.share.costFactor;
+        }
         if (first.isShort() != second.isShort()) {
             return first.isShort();
         }
@@ -42,8 +62,9 @@ final class CampaignOrder {
 
     /** Signals that {@code queue} is about to be charged for a lease. */
     void recordGrant(CampaignQueue queue, int liveSlotCount) {
+        virtualTimeUs = queue.share.virtualTimeUs;
         if (queue.isShort()) {
-            virtualTimeUs = queue.virtualTimeUs;
+            queue.share.campaignVirtualTimeUs = queue.virtualTimeUs;
         } else if (queue.usedTimeUs - queue.usedTimeBeforeTurnUs > TURN_US * liveSlotCount) {
             startTurn(queue);
         }
@@ -66,7 +87,10 @@ final class CampaignOrder {
         int missingCount = 0;
         for (CampaignQueue other : queues) {
             freeSlotCount -= other.slotLeaseCount;
-            if (!other.equals(queue) && other.isShort() && other.isRunning()) {
+            if (!other.equals(queue)
+                    && other.isShort()
+                    && other.isRunning()
+                    && other.share.costFactor <= queue.share.costFactor) {
                 missingCount += Math.max(0, Math.min(share, other.updatePeakDemand(nowMs)) - other.slotLeaseCount);
             }
         }

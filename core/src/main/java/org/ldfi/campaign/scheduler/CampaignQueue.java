@@ -46,6 +46,9 @@ final class CampaignQueue implements TaskListener {
 
     final Campaign campaign;
     final Search search;
+    /** {@link CampaignOrder} replaces it with the share of all campaigns that have the same tenant. */
+    TenantShare share;
+
     /** The worker time that this campaign has been charged, in fair-queueing virtual time. */
     long virtualTimeUs;
     /** The worker time that this campaign has had or is expected to need for its leases, in all and before its turn. */
@@ -83,6 +86,7 @@ final class CampaignQueue implements TaskListener {
         this.peakDemandMs = nowMs;
         this.campaign = campaign;
         this.search = campaign.getSearch();
+        this.share = new TenantShare(campaign.getTenant());
         this.experimentCost = new CostEstimate(
                 Math.max(INITIAL_COST_US, campaign.getDefinition().getExperimentDelayMs() * 1000));
         this.usedTimeUs = campaign.getWorkerTimeUs();
@@ -280,6 +284,7 @@ final class CampaignQueue implements TaskListener {
     void chargeTime(long timeUs) {
         virtualTimeUs += timeUs;
         usedTimeUs += timeUs;
+        share.chargeTime(timeUs);
     }
 
     /** Counts only the first result of a task, so that a slow worker does not raise what is expected of the others. */

@@ -105,6 +105,9 @@ final class Dispatcher {
         for (CampaignQueue queue : queuesById.values()) {
             queue.updateOverdueEntries(nowMs, liveSlotCount);
             queue.updatePeakDemand(nowMs);
+            if (!queue.share.tenant.equals(queue.campaign.getTenant())) {
+                order.addQueue(queue);
+            }
         }
     }
 
@@ -329,7 +332,7 @@ final class Dispatcher {
     private void addQueue(Campaign campaign, boolean isInherited) {
         CampaignQueue queue = new CampaignQueue(campaign, isInherited, term.getTimeMs());
         queuesById.put(campaign.getId(), queue);
-        order.startTurn(queue);
+        order.addQueue(queue);
     }
 
     private boolean fitsWorker(Session session, TaskEntry entry) {

@@ -16,6 +16,7 @@ import org.ldfi.campaign.proto.ExportSection;
 import org.ldfi.campaign.proto.StopProposal;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
+import org.ldfi.campaign.proto.Tenant;
 import org.ldfi.campaign.proto.VerdictProposal;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.proto.WorkerState;
@@ -76,6 +77,10 @@ public final class Campaign {
 
     public long getId() {
         return summary.getCampaignId();
+    }
+
+    public Tenant getTenant() {
+        return summary.getTenant();
     }
 
     public boolean isRunning() {
@@ -389,7 +394,7 @@ public final class Campaign {
         replay = null;
     }
 
-    /** Replaces the budgets, and continues the campaign if it ended without an answer and can now make progress. */
+    /** Replaces the budgets and the tenant, and continues the campaign if it ended without an answer and can now make progress. */
     void resumeCampaign(CampaignDefinition definition, Step step) {
         setChangeIndex(step.index());
         checkVersion(definition);
@@ -401,6 +406,7 @@ public final class Campaign {
                 .clearMayHaveEnded()
                 .getStatusBuilder()
                 .clearIsReconstructed();
+        summary.setTenant(definition.getTenant());
         targetChecks.setVersionChosen(!definition.getTarget().getVersion().isEmpty());
         if (running == null) {
             targetChecks.resetChecks();

@@ -28,6 +28,7 @@ public final class Submissions {
             throw new InputException(
                     "the submission key has " + keyLength + " characters; expected 1 to " + MAX_KEY_LENGTH);
         }
+        checkTeam(definition.getTenant().getTeam());
         if (definition.getSerializedSize() > MAX_DEFINITION_BYTES) {
             throw new InputException("the campaign's target and requests take " + definition.getSerializedSize()
                     + " bytes; the limit is " + MAX_DEFINITION_BYTES);
@@ -46,6 +47,13 @@ public final class Submissions {
             new Search(options, CampaignData.toLimit(definition.getMaxExperiments()));
         } catch (IllegalArgumentException | IndexOutOfBoundsException exception) {
             throw new InputException("invalid search options: " + exception.getMessage(), exception);
+        }
+    }
+
+    /** Throws {@link InputException} unless {@code team} is empty or a valid name. */
+    public static void checkTeam(String team) {
+        if (!team.matches("[\\p{L}\\p{N}._-]{0,100}")) {
+            throw new InputException("the team '" + team + "' must be at most 100 letters, digits, '.', '_' or '-'");
         }
     }
 
@@ -87,6 +95,7 @@ public final class Submissions {
                 .setTargetDigest(definition.getTarget().getDigest())
                 .setTargetVersion(definition.getTarget().getVersion())
                 .setMaxFaults(definition.getSearchOptions().getMaxFaults())
+                .setTenant(definition.getTenant())
                 .setSubmittedAtEpochMs(epochMs);
         return new Campaign(record.build(), CampaignData.create(pool, definition));
     }

@@ -1,0 +1,74 @@
+package org.ldfi.campaign.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.campaign.Meshes;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.Priority;
+import org.ldfi.campaign.proto.Tenant;
+import org.ldfi.campaign.scheduler.CoordinatorOptions;
+import org.ldfi.solver.SearchOptions;
+
+/** Teams and priorities divide the workers' time. Times here are virtual. */
+class TenantShareTest {
+    private static final long DELAY_MS = 10_000;
+
+    private final SimulatedCluster cluster = SimulatedCluster.start(20, CoordinatorOptions.DEFAULT);
+
+    @ParameterizedTest
+    @CsvSource({
+        "other, PRIORITY_NORMAL, 0.5",
+        "other, PRIORITY_HIGH, 0.889",
+        "night, PRIORITY_HIGH, 0.889",
+        "night, PRIORITY_LOW, 0.111"
+    })
+    void aLaterTenantGetsItsShareBesideSeveralOlderCampaigns(String team, Priority priority, double expectedShare) {
+        IntStream.range(0, 3)
+                .forEach(index -> cluster.submit(defineCampaign("night-" + index, "night", Priority.PRIORITY_NORMAL)));
+        cluster.simulator.runFor(25 * DELAY_MS);
+        long id = cluster.submit(defineCampaign("later", team, priority));
+        cluster.simulator.runFor(20 * DELAY_MS);
+
+        assertThat(measureShare(id)).isCloseTo(expectedShare, withinPercentage(10));
+    }
+
+    @Test
+    void aResumeChangesThePriorityOfARunningCampaign() {
+        cluster.submit(defineCampaign("first", "", Priority.PRIORITY_NORMAL));
+        CampaignDefinition.Builder definition = defineCampaign("second", "", Priority.PRIORITY_LOW);
+        long id = cluster.submit(definition);
+        cluster.simulator.runFor(20 * DELAY_MS);
+
+        definition.getTenantBuilder().setPriority(Priority.PRIORITY_HIGH);
+        cluster.resume(definition);
+        cluster.simulator.runFor(2 * DELAY_MS);
+
+        assertThat(measureShare(id)).isCloseTo(0.889, withinPercentage(10));
+    }
+
+    @Test
+    void aTeamNameWithASpaceIsRefused() {
+        assertThatThrownBy(() -> cluster.submit(defineCampaign("first", "a b", Priority.PRIORITY_NORMAL)))
+                .hasMessageContaining("the team 'a b' must be");
+    }
+
+    private double measureShare(long id) {
+        long startUs = cluster.getCampaign(id).getWorkerTimeUs();
+        cluster.simulator.runFor(10 * DELAY_MS);
+        return (cluster.getCampaign(id).getWorkerTimeUs() - startUs)
+                / (1000.0 * 10 * DELAY_MS * cluster.workers.size());
+    }
+
+    private CampaignDefinition.Builder defineCampaign(String name, String team, Priority priority) {
+        cluster.checker.comparesWithOracle = false;
+        return cluster.defineCampaign(name, Meshes.createFanOut(20), 2, SearchOptions.Mode.WHOLE_RUN)
+                .setExperimentDelayMs(DELAY_MS)
+                .setTenant(Tenant.newBuilder().setTeam(team).setPriority(priority));
+    }
+}
