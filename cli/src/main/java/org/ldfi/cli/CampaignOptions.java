@@ -6,7 +6,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.mesh.CampaignScope;
+import org.ldfi.mesh.MeshPruner;
+import org.ldfi.mesh.PartSelection;
 import org.ldfi.mesh.service.CompiledMesh;
+import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.model.NearestName;
@@ -63,14 +66,13 @@ final class CampaignOptions {
     @Option(
             names = "--scope",
             paramLabel = "NAME",
-            description = "One of MESH's scopes. Default: its only one, unless options define the scope.")
+            description = "One of MESH's scopes. Default: all of them, unless options define the scope.")
     private @Nullable String scopeName;
 
     @Option(
             names = "--given",
             paramLabel = "GLOB",
-            description =
-                    "For exhaustive: repeat the search with each matching fault of MESH always on, and not counted.")
+            description = "Repeat the search with each matching fault of MESH always on, and not counted.")
     private @Nullable String givenGlob;
 
     @Option(
@@ -145,12 +147,16 @@ final class CampaignOptions {
         return experimentDelay;
     }
 
-    /** Returns the scope that the options select in the file of {@code spec}, or define themselves. */
-    CampaignScope selectScope(@Nullable TargetSpec spec) {
+    /** Returns the flows and scopes that the options select in the file {@code mesh}. */
+    PartSelection selectParts(TargetSpec.MeshText mesh) {
+        return PartSelection.select(mesh.parseDocument(), mesh.flow(), scopeName, readOverrides());
+    }
+
+    private CampaignScope readOverrides() {
         if (faultKinds != null && faultKinds.isEmpty()) {
             throw new InputException("--fault-kinds has no value");
         }
-        CampaignScope overrides = new CampaignScope(
+        return new CampaignScope(
                 "",
                 maxFaults == null
                         ? null
@@ -161,8 +167,21 @@ final class CampaignOptions {
                 exclude,
                 givenGlob,
                 List.of());
+    }
+
+    /** Returns the one scope that the options select in the file of {@code spec}, or define themselves. */
+    CampaignScope selectScope(@Nullable TargetSpec spec) {
+        CampaignScope overrides = readOverrides();
         if (spec instanceof TargetSpec.MeshText mesh) {
-            return mesh.parseDocument().selectScope(mesh.parseMesh(), scopeName, overrides);
+            List<CampaignScope> scopes =
+                    mesh.parseDocument().selectScopes(List.of(mesh.parseMesh()), scopeName, overrides);
+            if (scopes.size() > 1) {
+                throw new InputException(
+                        "the flow has the scopes "
+                                + scopes.stream().map(CampaignScope::name).toList()
+                                + ", and this command runs only one; select it with --scope, or define it with options such as --max-faults");
+            }
+            return scopes.get(0);
         }
         if (scopeName != null || givenGlob != null) {
             throw new InputException("--scope and --given need a MESH file with structured evidence");
@@ -171,17 +190,35 @@ final class CampaignOptions {
     }
 
     /** Returns one set for each given fault, or only the empty set if the scope has none. */
-    List<FaultSet> listGivenSets(TargetSpec spec) {
+    List<FaultSet> listGivenSets(@Nullable TargetSpec spec) {
         String glob = selectScope(spec).given();
         return glob != null && spec instanceof TargetSpec.MeshText mesh
-                ? new CompiledMesh(mesh.parseMesh())
+                ? new CompiledMesh(MeshPruner.removeUncalledEndpoints(mesh.parseMesh()))
                         .matchGivenFaults(glob).stream().map(FaultSet::of).toList()
                 : List.of(FaultSet.EMPTY);
     }
 
-    /** The result lacks {@link #listGivenSets}. {@code spec} is null for a command that only the workers have registered. */
+    /** The result has a given fault only if there is exactly one. {@code spec} is null for a command that only the workers have registered. */
     SearchOptions toSearchOptions(@Nullable TargetSpec spec, List<Request> requests, int searchWorkerCount) {
         CampaignScope scope = selectScope(spec);
+        FaultFilter filter = scope.createFilter(spec == null ? OfferedKinds.COMMAND : spec.getOfferedKinds());
+        List<FaultSet> givenSets = listGivenSets(spec);
+        return toSearchOptions(
+                spec,
+                givenSets.size() == 1 ? filter.withGiven(givenSets.get(0)) : filter,
+                scope.resolveMaxFaults(),
+                scope.resolveMaxCrashes(),
+                requests,
+                searchWorkerCount);
+    }
+
+    SearchOptions toSearchOptions(
+            @Nullable TargetSpec spec,
+            FaultFilter filter,
+            int scopeMaxFaults,
+            int scopeMaxCrashes,
+            List<Request> requests,
+            int searchWorkerCount) {
         List<Long> defaultSeeds =
                 spec instanceof TargetSpec.MeshText mesh ? mesh.parseMesh().getDefaultSeeds() : List.of(1L);
         checkRange("--confirm", confirmCount, 1, Integer.MAX_VALUE);
@@ -195,11 +232,11 @@ final class CampaignOptions {
             throw new InputException("--search inferred needs probes; remove --no-probes");
         }
         SearchOptions options = new SearchOptions(
-                        scope.resolveMaxFaults(),
-                        scope.resolveMaxCrashes(),
+                        scopeMaxFaults,
+                        scopeMaxCrashes,
                         seeds == null ? defaultSeeds : seeds.stream().distinct().toList(),
                         requests,
-                        scope.createFilter(spec == null ? OfferedKinds.EMULATED : spec.getOfferedKinds()),
+                        filter,
                         mode,
                         packing,
                         confirmCount,

@@ -57,18 +57,25 @@ record CampaignSize(
 
     /** Throws an {@link InputException} if every fault-free run passes and reaches no point in scope. */
     static void checkHasPoints(TargetFactory factory, SearchOptions options) throws TargetException {
+        if (!hasPoints(factory, options)) {
+            throw createNoPointsError(options);
+        }
+    }
+
+    /** Returns whether some fault-free run fails, or reaches a point in scope. */
+    static boolean hasPoints(TargetFactory factory, SearchOptions options) throws TargetException {
         List<Request> requests = options.requests().stream().distinct().toList();
         try (Target target = factory.openTarget()) {
             for (long seed : options.seeds()) {
                 for (Request request : requests) {
                     CampaignSize size = measureSize(target, options, seed, request);
                     if (!size.points().isEmpty() || size.judgement().cause() != null) {
-                        return;
+                        return true;
                     }
                 }
             }
         }
-        throw createNoPointsError(options);
+        return false;
     }
 
     static InputException createNoPointsError(SearchOptions options) {
@@ -157,9 +164,10 @@ record CampaignSize(
 
     private static CampaignSize measureSize(Target target, SearchOptions options, long seed, Request request)
             throws TargetException {
-        Experiment experiment = new Experiment(seed, request, FaultSet.EMPTY);
+        Experiment experiment = options.filter().addGivenFaults(new Experiment(seed, request, FaultSet.EMPTY));
         long startNs = System.nanoTime();
         Evidence evidence = target.run(experiment);
+        target.checkFaultKinds(options.filter().kinds());
         double runMs = (System.nanoTime() - startNs) / 1e6;
         CheckedEvidence checked = EvidenceChecker.checkEvidence(experiment, evidence);
         Set<Fault> points = ScopeCheck.collectPoints(options, evidence, checked.root());

@@ -15,7 +15,13 @@ final class CancelCommand extends Subcommand {
     @Override
     public Integer call() {
         try (ClusterConnection cluster = clusterOption.openConnection()) {
-            StatusText.printStatus(cluster.getClient().cancelCampaign(campaignId), getOut());
+            ClusterParts.find(cluster, campaignId)
+                    .ifPresentOrElse(
+                            parts -> {
+                                parts.cancelParts();
+                                parts.printStatus(getOut());
+                            },
+                            () -> StatusText.printStatus(cluster.getClient().cancelCampaign(campaignId), getOut()));
             return ExitCode.OK;
         }
     }

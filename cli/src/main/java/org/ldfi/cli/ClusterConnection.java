@@ -58,6 +58,10 @@ final class ClusterConnection implements AutoCloseable {
         return deadline.getCallTimeoutMs();
     }
 
+    Path getDirectory() {
+        return directory;
+    }
+
     CampaignClient getClient() {
         return client;
     }

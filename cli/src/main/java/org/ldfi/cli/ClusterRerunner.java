@@ -103,7 +103,8 @@ record ClusterRerunner(
                     display.showStatus(status);
                 } while (!CampaignClient.hasEnded(status) && !status.hasStall() && remainingMs.getAsLong() > 0);
                 for (Experiment experiment : scopes.get(index).getValue()) {
-                    reruns.addAll(readReruns(experiment, status, isSearch));
+                    reruns.addAll(
+                            readReruns(experiment, scopes.get(index).getKey().filter(), status, isSearch));
                 }
                 if (status.hasStall()) {
                     client.cancelCampaign(campaignIds.get(index));
@@ -117,7 +118,8 @@ record ClusterRerunner(
 
     /** Narrows {@code options} to the seed, request and size of {@code experiment} and, unless {@code isSearch}, to its faults. */
     private static SearchOptions createScope(SearchOptions options, Experiment experiment, boolean isSearch) {
-        FaultSet faults = experiment.faults();
+        FaultSet given = isSearch ? selectGivenFaults(options, experiment) : FaultSet.EMPTY;
+        FaultSet faults = options.filter().withGiven(given).removeGivenFaults(experiment.faults());
         return new SearchOptions(
                 faults.size(),
                 options.maxCrashes() < options.maxFaults()
@@ -125,7 +127,9 @@ record ClusterRerunner(
                         : faults.size(),
                 List.of(experiment.seed()),
                 List.of(experiment.request()),
-                isSearch ? options.filter() : new FaultFilter(options.filter().kinds(), faults.getIds(), List.of()),
+                isSearch
+                        ? options.filter().withGiven(given)
+                        : new FaultFilter(options.filter().kinds(), faults.getIds(), List.of()),
                 isSearch ? options.mode() : SearchOptions.Mode.WHOLE_RUN,
                 isSearch ? options.packing() : SearchOptions.Packing.OFF,
                 1,
@@ -133,6 +137,12 @@ record ClusterRerunner(
                 List.of(),
                 List.of(),
                 isSearch ? options.workerCount() : 1);
+    }
+
+    private static FaultSet selectGivenFaults(SearchOptions options, Experiment experiment) {
+        return FaultSet.parse(options.filter().given().stream()
+                .filter(experiment.faults().getIds()::contains)
+                .toList());
     }
 
     private long submitCampaign(SearchOptions options) {
@@ -145,7 +155,7 @@ record ClusterRerunner(
                 .getCampaignId();
     }
 
-    private List<Rerun> readReruns(Experiment experiment, CampaignStatus status, boolean isSearch) {
+    private List<Rerun> readReruns(Experiment experiment, FaultFilter filter, CampaignStatus status, boolean isSearch) {
         CampaignSummary summary = status.getSummary();
         if (status.hasStall() && status.getFindingsCount() == 0) {
             return List.of(Rerun.ofProblem(
@@ -157,8 +167,10 @@ record ClusterRerunner(
         }
         List<Rerun> reruns = new ArrayList<>();
         CampaignClient.decodeFindings(status)
-                .forEach(finding -> reruns.add(
-                        Rerun.of(finding.experiment(), finding.judgement().withCause(finding.cause()), true)));
+                .forEach(finding -> reruns.add(Rerun.of(
+                        filter.addGivenFaults(finding.experiment()),
+                        finding.judgement().withCause(finding.cause()),
+                        true)));
         if (summary.getStopReason() != StopReason.STOP_REASON_COMPLETE && !summary.getHasEmptyScope()) {
             return reruns;
         }

@@ -1,5 +1,6 @@
 package org.ldfi.cli;
 
+import java.util.List;
 import org.ldfi.report.Report;
 import org.ldfi.report.store.StopReason;
 
@@ -24,6 +25,12 @@ public final class ExitCode {
     public static int ofReport(Report report) {
         int exitCode = ofCampaign(report.result().stopReason(), report.countUnacceptedFindings());
         return exitCode == OK && report.countMissingReruns() > 0 ? INCOMPLETE : exitCode;
+    }
+
+    /** Returns the exit code of a campaign whose parts have the codes {@code first} and {@code second}. */
+    static int combineCodes(int first, int second) {
+        List<Integer> precedence = List.of(OK, INCOMPLETE, FINDINGS, INTERNAL_ERROR);
+        return precedence.indexOf(first) >= precedence.indexOf(second) ? first : second;
     }
 
     /** Returns the exit code of a campaign that has ended with {@code findingCount} findings that fail the build. */

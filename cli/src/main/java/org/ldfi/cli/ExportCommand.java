@@ -1,6 +1,7 @@
 package org.ldfi.cli;
 
 import java.time.Duration;
+import java.util.Optional;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
@@ -29,6 +30,10 @@ final class ExportCommand extends Subcommand {
     @Override
     public Integer call() {
         try (ClusterConnection cluster = clusterOption.openConnection()) {
+            Optional<ClusterParts> parts = ClusterParts.find(cluster, campaignId);
+            if (parts.isPresent()) {
+                return parts.get().exportParts(outputOptions, SEARCH_TIMEOUT, getOut());
+            }
             CampaignClient client = cluster.getClient();
             CampaignStatus status = client.getExportableStatus(campaignId, SEARCH_TIMEOUT);
             if (!CampaignClient.hasEnded(status)) {

@@ -1,10 +1,13 @@
 package org.ldfi.cli;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.cluster.embedded.EmbeddedCluster;
 import org.ldfi.files.SyncedFiles;
@@ -41,34 +44,38 @@ public final class InterruptedRuns {
         }
         try (CampaignDirectoryWriter writer = CampaignDirectoryWriter.open(path, directory.readManifest())) {
             writer.attachStoredDocuments();
-            exportLog(stateDirectory, writer, err);
+            readLogCopy(stateDirectory, client -> exportLog(client, writer, err));
             return writer.getDirectory();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 
-    /** Ends the campaign in a copy of the log, so that a resume finds the original unchanged. */
-    private static void exportLog(Path stateDirectory, CampaignDirectoryWriter writer, PrintWriter err)
-            throws IOException {
-        Path copyDirectory = stateDirectory.resolveSibling(COPY_DIRECTORY);
-        SyncedFiles.deleteTree(copyDirectory);
-        try (EmbeddedCluster cluster = EmbeddedCluster.openCopy(stateDirectory, copyDirectory)) {
-            CampaignClient client = new CampaignClient(cluster.getClient());
-            for (CampaignSummary campaign : client.listCampaigns()) {
-                if (campaign.getSubmissionKey().equals(writer.getManifest().submissionKey())) {
-                    err.println("The last run in " + writer.getDirectory().getPath()
-                            + " was interrupted; these are the results that it saved.");
-                    client.cancelCampaign(campaign.getCampaignId());
-                    ResultExporter.exportResult(
-                            client,
-                            client.awaitEnd(campaign.getCampaignId(), ProgressDisplay.UPDATE_INTERVAL, status -> {}),
-                            writer);
-                    writer.recordRun(new UnfinishedRun(ResultLocation.RESULT_FILE));
-                }
+    private static void exportLog(CampaignClient client, CampaignDirectoryWriter writer, PrintWriter err) {
+        for (CampaignSummary campaign : client.listCampaigns()) {
+            if (campaign.getSubmissionKey().equals(writer.getManifest().submissionKey())) {
+                err.println("The last run in " + writer.getDirectory().getPath()
+                        + " was interrupted; these are the results that it saved.");
+                ResultExporter.exportResult(client, endCampaign(client, campaign.getCampaignId()), writer);
+                writer.recordRun(new UnfinishedRun(ResultLocation.RESULT_FILE));
             }
-        } finally {
+        }
+    }
+
+    static CampaignStatus endCampaign(CampaignClient client, long campaignId) {
+        client.cancelCampaign(campaignId);
+        return client.awaitEnd(campaignId, ProgressDisplay.UPDATE_INTERVAL, status -> {});
+    }
+
+    /** Gives {@code reader} a copy of the log, in which it may end campaigns. A resume finds the original unchanged. */
+    static void readLogCopy(Path stateDirectory, Consumer<CampaignClient> reader) {
+        Path copyDirectory = stateDirectory.resolveSibling(COPY_DIRECTORY);
+        Closeable cleanup = () -> SyncedFiles.deleteTree(copyDirectory);
+        try (cleanup) {
             SyncedFiles.deleteTree(copyDirectory);
+            try (EmbeddedCluster cluster = EmbeddedCluster.openCopy(stateDirectory, copyDirectory)) {
+                reader.accept(new CampaignClient(cluster.getClient()));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }

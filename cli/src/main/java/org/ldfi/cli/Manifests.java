@@ -30,7 +30,7 @@ final class Manifests {
     }
 
     /** Leaves out what a resumed run may change: budgets, the worker count, the warm start and a mesh's file name. */
-    private static String computeIdentity(CampaignDefinition definition) {
+    static String computeIdentity(CampaignDefinition definition) {
         PinnedTarget target = definition.getTarget();
         CampaignDefinition.Builder identity = CampaignDefinition.newBuilder()
                 .setExperimentDelayMs(definition.getExperimentDelayMs())

@@ -35,6 +35,16 @@ final class OutageResult {
         this.lastStatus = status.build();
     }
 
+    static String describeOutage(UnavailableException cause, Path clusterDirectory, Path outputPath) {
+        return "the verdict was withheld because the cluster was degraded: it had no reachable leader, which needs a majority of the"
+                + " coordinators: " + cause.getMessage()
+                + " (remedy: restart the coordinators that 'ldfi cluster status --dir "
+                + Formats.quotePath(clusterDirectory)
+                + "' shows as missing or, if a majority is lost for good, run 'ldfi cluster recover';"
+                + " then repeat this run with --output " + Formats.quotePath(outputPath)
+                + " to resume it)";
+    }
+
     void recordStatus(CampaignStatus status) {
         lastStatus = status;
         hasSeenStatus = true;
@@ -46,14 +56,7 @@ final class OutageResult {
      */
     void writeResult(UnavailableException cause) {
         CampaignDirectory directory = writer.getDirectory();
-        String message =
-                "the verdict was withheld because the cluster was degraded: it had no reachable leader, which needs a majority of the"
-                        + " coordinators: " + cause.getMessage()
-                        + " (remedy: restart the coordinators that 'ldfi cluster status --dir "
-                        + Formats.quotePath(clusterDirectory)
-                        + "' shows as missing or, if a majority is lost for good, run 'ldfi cluster recover';"
-                        + " then repeat this run with --output " + Formats.quotePath(directory.getPath())
-                        + " to resume it)";
+        String message = describeOutage(cause, clusterDirectory, directory.getPath());
         if (directory.hasResult() && !hasSeenStatus) {
             CampaignResult earlier = directory.readResult();
             if (!earlier.notices().contains(message)) {

@@ -3,6 +3,7 @@ package org.ldfi.cli;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.report.ReportOptions;
@@ -11,6 +12,8 @@ import org.ldfi.report.compare.Rerunner;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignDirectoryWriter;
 import org.ldfi.report.store.CampaignManifest;
+import org.ldfi.report.store.PartsDirectory;
+import org.ldfi.report.store.PartsManifest;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -35,8 +38,24 @@ final class OutputOptions {
         return reportOptions;
     }
 
+    /** Returns the output directory of a campaign with several parts. */
+    Path choosePath(PartsManifest manifest) {
+        Path outputPath = path != null
+                ? path
+                : chooseDefaultPath(
+                        manifest.targetSource(),
+                        candidate -> PartsDirectory.find(candidate)
+                                .filter(stored -> !Files.exists(stored.getResultFile())
+                                        && stored.manifest().identity().equals(manifest.identity()))
+                                .isPresent());
+        reportOptions.checkBaselineDiffers(outputPath);
+        return outputPath;
+    }
+
     CampaignDirectoryWriter openWriter(CampaignManifest manifest) {
-        Path outputPath = path == null ? chooseDefaultPath(manifest) : path;
+        Path outputPath = path == null
+                ? chooseDefaultPath(manifest.targetSource(), candidate -> holdsInterruptedRun(candidate, manifest))
+                : path;
         deadline.readInput(() -> {
             reportOptions.validateInputs(outputPath);
             return outputPath;
@@ -71,8 +90,8 @@ final class OutputOptions {
     }
 
     /** Returns the directory of an interrupted run of this campaign, or else the first unused NAME, NAME-2, ... */
-    private static Path chooseDefaultPath(CampaignManifest manifest) {
-        String baseName = manifest.targetSource()
+    private static Path chooseDefaultPath(String targetSource, Predicate<Path> holdsInterruptedRun) {
+        String baseName = targetSource
                 .replaceAll("(?s).*/|\\.[A-Za-z]+\\b", "")
                 .replaceAll("[^A-Za-z0-9_]+", "-")
                 .replaceAll("^-|-$", "");
@@ -80,7 +99,7 @@ final class OutputOptions {
                 baseName.isEmpty() ? "campaign" : baseName.substring(0, Math.min(baseName.length(), MAX_NAME_LENGTH));
         for (int number = 1; ; number++) {
             Path candidate = DEFAULT_PARENT.resolve(number == 1 ? name : name + "-" + number);
-            if (!Files.exists(candidate) || holdsInterruptedRun(candidate, manifest)) {
+            if (!Files.exists(candidate) || holdsInterruptedRun.test(candidate)) {
                 return candidate;
             }
         }

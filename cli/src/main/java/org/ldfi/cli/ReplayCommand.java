@@ -2,7 +2,10 @@ package org.ldfi.cli;
 
 import java.nio.file.Path;
 import java.util.Objects;
+import org.ldfi.cli.report.PartBaselines;
+import org.ldfi.cli.report.PartFinder;
 import org.ldfi.cli.report.ShowCommand;
+import org.ldfi.mesh.Mesh;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Results;
@@ -42,10 +45,12 @@ final class ReplayCommand extends Subcommand {
 
     @Override
     public Integer call() throws TargetException {
-        CampaignDirectory directory = InterruptedRuns.openDirectory(path, getErr());
+        CampaignDirectory directory = InterruptedRuns.openDirectory(
+                PartFinder.listDirectories(path, findingId).get(0), getErr());
         FindingRecord finding = Comparison.readFinding(directory, findingId);
         TargetSpec otherSpec = targetOptions.findSpec();
-        TargetSpec spec = otherSpec == null ? DirectoryTarget.readSpec(directory) : otherSpec;
+        TargetSpec spec =
+                otherSpec == null ? DirectoryTarget.readSpec(directory) : selectPinnedFlow(otherSpec, directory);
         try (TargetFactory factory = targetOptions.createFactory(spec);
                 Target target = factory.openTarget()) {
             factory.setSampledRequests(directory.readManifest().options().requests());
@@ -68,6 +73,17 @@ final class ReplayCommand extends Subcommand {
                     finding.cause().hasEarlierFormat()
                             && (isPinnedMesh || (trace.isTargetFailure() && Diagnoses.isRunOf(finding, trace))));
         }
+    }
+
+    /** Makes the campaign's flow the default of {@code --flow}. */
+    private static TargetSpec selectPinnedFlow(TargetSpec spec, CampaignDirectory directory) {
+        Mesh.Flow flow = PartBaselines.findFlow(directory.readManifest());
+        return spec instanceof TargetSpec.MeshText mesh
+                        && mesh.flow() == null
+                        && flow != null
+                        && mesh.parseDocument().flows().size() > 1
+                ? new TargetSpec.MeshText(mesh.sourceName(), mesh.text(), flow.name(), mesh.serviceDelayMs())
+                : spec;
     }
 
     private void checkVersion(CampaignDirectory directory, Judgement judgement) {

@@ -15,8 +15,10 @@ import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.CoverageMessage;
 import org.ldfi.campaign.proto.ProgressSample;
+import org.ldfi.mesh.CampaignPart;
 import org.ldfi.mesh.UnreachedSteps;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.OfferedKinds;
@@ -81,6 +83,9 @@ final class ResultExporter {
         Stream<CountedExperiment> experiments = createStream(sink -> client.exportExperiments(campaignId, sink));
         FailingSetDiagram failingSets = client.exportFailingSets(campaignId);
         ResultExporter exporter = new ResultExporter(status, failingSets, writer);
+        for (String faultId : exporter.options.filter().given()) {
+            failingSets = failingSets.withFault(Fault.parse(faultId));
+        }
         failingSets.countSets(exporter::countFailingSets);
         writer.writeResult(experiments.map(exporter::countExperiment), failingSets, deltas, () -> {
             CampaignResult result = exporter.createResult(client.exportProgress(campaignId));
@@ -112,10 +117,10 @@ final class ResultExporter {
     }
 
     private ExperimentRecord countExperiment(CountedExperiment counted) {
-        Experiment experiment = counted.experiment();
+        Experiment experiment = options.filter().addGivenFaults(counted.experiment());
         Judgement judgement = counted.judgement();
 
-        remainingWork.countExperiment(experiment);
+        remainingWork.countExperiment(counted.experiment());
         if (isIncomplete) {
             unconfirmedFailures.addExperiment(counted);
         }
@@ -215,7 +220,8 @@ final class ResultExporter {
                 options.maxCrashes(),
                 options.classBy(),
                 StoreJson.toLabel(SearchOptions.Mode.valueOf(summary.getSearchMode())),
-                findUnreachedSteps());
+                findUnreachedSteps(),
+                options.filter().given());
     }
 
     private Optional<TargetSpec.MeshText> findMesh() {
@@ -233,7 +239,8 @@ final class ResultExporter {
     private List<ScopeLimit> listTargetLimits() {
         return findMesh()
                 .map(mesh -> mesh.parseDocument()
-                        .listLimits(mesh.parseMesh(), options.filter(), options.maxFaults(), options.maxCrashes()))
+                        .listLimits(List.of(new CampaignPart(
+                                mesh.parseMesh(), "", options.filter(), options.maxFaults(), options.maxCrashes()))))
                 .orElse(summary.getTargetVersion().isEmpty() ? List.of() : List.of(VERSION_LIMIT));
     }
 
@@ -244,7 +251,7 @@ final class ResultExporter {
                 finding.judgement().outcome(),
                 finding.judgement().reason(),
                 finding.cause(),
-                finding.experiment().faults(),
+                options.filter().addGivenFaults(finding.experiment()).faults(),
                 finding.experiment().seed(),
                 finding.experiment().request(),
                 finding.requestIndex(),

@@ -57,9 +57,7 @@ public final class ResultSummary {
     public static void printProblem(Problem problem, CampaignResult result, PrintWriter out) {
         String prefix =
                 (problem.accepted() ? "Accepted. " : "") + (problem.brokenInvariant() ? "Broken invariant. " : "");
-        out.println(problem.id() + "  "
-                + String.join("\n" + " ".repeat(problem.id().length() + 2), wrapText(prefix + problem.title() + ".")));
-        printField("change", wrapText(problem.change()), out);
+        printHeading(problem.id(), prefix + problem.title() + ".", problem.change(), out);
         printField(
                 "affects",
                 String.format(
@@ -70,6 +68,11 @@ public final class ResultSummary {
                         formatCount(result.scope().requestCount(), "request"),
                         formatCount(problem.faultCount(), "fault")),
                 out);
+    }
+
+    static void printHeading(String problemId, String title, String change, PrintWriter out) {
+        out.println(problemId + "  " + String.join("\n" + " ".repeat(problemId.length() + 2), wrapText(title)));
+        printField("change", wrapText(change), out);
     }
 
     /** Prints the verdict, what qualifies it, and the path of the HTML report in {@code directory}. */

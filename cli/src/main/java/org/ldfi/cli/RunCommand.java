@@ -2,6 +2,7 @@ package org.ldfi.cli;
 
 import static org.ldfi.campaign.proto.StopReason.STOP_REASON_MIXED_VERSIONS;
 
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -17,6 +18,7 @@ import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.cli.report.ReportOptions;
 import org.ldfi.cluster.embedded.EmbeddedCluster;
+import org.ldfi.mesh.PartSelection;
 import org.ldfi.model.InputException;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignDirectoryWriter;
@@ -59,6 +61,18 @@ final class RunCommand extends Subcommand {
         RunDeadline deadline = submissionOptions.startClock();
         outputOptions.configureReruns(deadline, UnaryOperator.identity());
         try {
+            Optional<PartSelection> selection = submissionOptions.selectParts();
+            if (selection.filter(PartSelection::isDivided).isPresent()) {
+                return PartsRun.runCampaign(
+                        selection.orElseThrow(),
+                        submissionOptions,
+                        outputOptions,
+                        clusterDirectory,
+                        deadline,
+                        getOut(),
+                        getErr());
+            }
+            selection.ifPresent(outputOptions.getReportOptions()::selectBaselinePart);
             return clusterDirectory == null ? runEmbedded(deadline) : runOnCluster(clusterDirectory, deadline);
         } catch (RuntimeException e) {
             // A signal has stopped the services under this thread, and decides the exit code.
@@ -114,7 +128,7 @@ final class RunCommand extends Subcommand {
                 TargetProvider.Factory targets = new LocalTargets(
                         factory, spec.runsCommands() ? reportOptions.attachFactory(factory) : factory::openTarget);
                 InterruptNotice notice = new InterruptNotice(
-                        describeResumption(writer) + "\nTo see them, run "
+                        describeResumption(writer.getDirectory().getPath()) + "\nTo see them, run "
                                 + Formats.formatShortCommand("report", directory.getPath())
                                 + (spec instanceof TargetSpec.HttpServices
                                         ? "\nServices resume only if their file has a build_id; otherwise the search starts again."
@@ -147,7 +161,12 @@ final class RunCommand extends Subcommand {
             RunDeadline deadline,
             TargetFactory factory) {
         long campaignId = submitCampaign(client, definition, writer);
-        CampaignStatus status = awaitEnd(client, definition, campaignId, deadline.createEnforcer(client, definition));
+        CampaignStatus status = awaitEmbeddedEnd(
+                client,
+                definition.getTarget().getIsSelfContained(),
+                campaignId,
+                getErr(),
+                deadline.createEnforcer(client, definition));
         if (deadline.isExpired()) {
             factory.abortWork();
         }
@@ -196,7 +215,7 @@ final class RunCommand extends Subcommand {
     }
 
     /** Lets the definition be completed without a cluster, so that the output directory can name the outage. */
-    private static @Nullable ClusterStatus findClusterStatus(
+    static @Nullable ClusterStatus findClusterStatus(
             ClusterConnection cluster, Consumer<UnavailableException> onFailure) {
         try {
             return cluster.getClient().getClusterStatus();
@@ -220,7 +239,9 @@ final class RunCommand extends Subcommand {
         }
         Consumer<CampaignStatus> recorder = outageResult::recordStatus;
         InterruptNotice notice = new InterruptNotice(
-                describeResumption(writer) + "\n" + cluster.describeDetachedCampaign(campaignId), getErr());
+                describeResumption(writer.getDirectory().getPath()) + "\n"
+                        + cluster.describeDetachedCampaign(campaignId),
+                getErr());
         try (notice) {
             CampaignStatus status = cluster.awaitEnd(
                     campaignId, getErr(), recorder.andThen(deadline.createEnforcer(client, definition)));
@@ -228,9 +249,9 @@ final class RunCommand extends Subcommand {
         }
     }
 
-    private static String describeResumption(CampaignDirectoryWriter writer) {
+    static String describeResumption(Path outputPath) {
         return "The results so far are saved. To resume, repeat the command with --output "
-                + Formats.quotePath(writer.getDirectory().getPath());
+                + Formats.quotePath(outputPath);
     }
 
     private static CampaignDefinition withStoredKey(CampaignDefinition definition, CampaignDirectoryWriter writer) {
@@ -257,17 +278,19 @@ final class RunCommand extends Subcommand {
         return reply.getCampaignId();
     }
 
-    private CampaignStatus awaitEnd(
-            CampaignClient client, CampaignDefinition definition, long campaignId, Consumer<CampaignStatus> listener) {
-        try (ProgressDisplay display = ProgressDisplay.create(getErr())) {
+    static CampaignStatus awaitEmbeddedEnd(
+            CampaignClient client,
+            boolean isMesh,
+            long campaignId,
+            PrintWriter err,
+            Consumer<CampaignStatus> listener) {
+        try (ProgressDisplay display = ProgressDisplay.create(err)) {
             return client.awaitEnd(campaignId, ProgressDisplay.UPDATE_INTERVAL, status -> {
                 // No other worker can take over, so waiting would not help. The campaign stays resumable.
                 if (status.hasStall()) {
                     String message = "the target cannot run: " + ProgressDisplay.describeBlocker(status.getStall());
                     // A mesh has been validated, so only its host processes can fail.
-                    throw definition.getTarget().getIsSelfContained()
-                            ? new IncompleteException(message)
-                            : new InputException(message);
+                    throw isMesh ? new IncompleteException(message) : new InputException(message);
                 }
                 if (status.getSummary().getStopReason() == STOP_REASON_MIXED_VERSIONS) {
                     throw new InputException(status.getSummary().getStopMessage());

@@ -27,7 +27,11 @@ final class StatusCommand extends Subcommand {
             if (campaignId == null) {
                 printList(cluster.getClient().listCampaigns());
             } else {
-                printStatus(cluster.getClient().getStatus(campaignId));
+                long id = campaignId;
+                ClusterParts.find(cluster, id)
+                        .ifPresentOrElse(
+                                parts -> printStatus(parts, id),
+                                () -> printStatus(cluster.getClient().getStatus(id)));
             }
             return ExitCode.OK;
         }
@@ -48,6 +52,14 @@ final class StatusCommand extends Subcommand {
             printJson(StatusText.toJson(status));
         } else {
             StatusText.printStatus(status, getOut());
+        }
+    }
+
+    private void printStatus(ClusterParts parts, long id) {
+        if (printsJson) {
+            printJson(parts.toJson(id));
+        } else {
+            parts.printStatus(getOut());
         }
     }
 

@@ -1,19 +1,25 @@
 package org.ldfi.cli;
 
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.PinnedTarget;
+import org.ldfi.cli.report.PartBaselines;
 import org.ldfi.cluster.node.CommandAdvertiser;
+import org.ldfi.mesh.PartSelection;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Request;
 import org.ldfi.model.TargetException;
+import org.ldfi.report.compare.WarmStart;
+import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
@@ -95,20 +101,61 @@ final class SubmissionOptions {
 
     Submission createSubmission(
             TargetSpec spec, TargetFactory factory, int workerCount, WarmStartReader warmStart, PrintWriter err) {
+
+        SearchOptions options = createOptions(spec, factory.getRequests(), workerCount, warmStart);
+        factory.setSampledRequests(options.requests());
+        CampaignDefinition definition = createDefinition(options, pinTarget(spec));
+        return new Submission(definition, probeTarget(spec, factory, options, err));
+    }
+
+    private PinnedTarget.Builder pinTarget(TargetSpec spec) {
         if (!targetVersion.isEmpty() && !spec.runsCommands()) {
             throw new InputException(
                     "--target-version needs a target that reports a version; a mesh is pinned by its content");
         }
-        SearchOptions options = createOptions(spec, factory.getRequests(), workerCount, warmStart);
-        factory.setSampledRequests(options.requests());
-        CampaignDefinition definition = createDefinition(
-                options,
-                PinnedTarget.newBuilder()
-                        .setName(spec.describeSource())
-                        .setSpecification(spec.toJson())
-                        .setDigest(spec.computeDigest())
-                        .setIsSelfContained(!spec.runsCommands()));
-        return new Submission(definition, probeTarget(spec, factory, options, err));
+        return PinnedTarget.newBuilder()
+                .setName(spec.describeSource())
+                .setSpecification(spec.toJson())
+                .setDigest(spec.computeDigest())
+                .setIsSelfContained(!spec.runsCommands());
+    }
+
+    /** Returns what the options select in a mesh file, if that is the target. */
+    Optional<PartSelection> selectParts() {
+        return registeredName == null
+                ? deadline.readInput(targetOptions::findMesh).map(campaignOptions::selectParts)
+                : Optional.empty();
+    }
+
+    /** @param statusReader as for {@link #createClusterDefinition}, or null for an embedded campaign */
+    PartDefinitions createPartDefinitions(
+            PartSelection selection,
+            @Nullable Supplier<@Nullable ClusterStatus> statusReader,
+            @Nullable Path baselinePath) {
+        targetOptions.checkForParts();
+        ToIntFunction<TargetFactory> workerCounter = this::getWorkerCount;
+        if (statusReader != null) {
+            int slotCount = countSlots(statusReader.get());
+            workerCounter = factory -> slotCount;
+        }
+        PartPlan plan = PartPlan.create(
+                targetOptions.findMesh().orElseThrow(), selection, campaignOptions, requestsOption, workerCounter);
+        PartBaselines baselines = new PartBaselines(
+                baselinePath,
+                plan.searches().stream().map(PartPlan.Search::part).toList());
+        return PartDefinitions.create(
+                plan,
+                search -> createDefinition(
+                        addWarmStart(
+                                search.spec(),
+                                search.options(),
+                                cold -> baselines
+                                        .findBaseline(search.part())
+                                        .map(path -> WarmStart.addGuesses(CampaignDirectory.open(path), cold))
+                                        .orElse(cold)),
+                        pinTarget(search.spec())
+                                .setName(
+                                        plan.sourceName() + " (" + search.part().name() + ")")));
     }
 
     /** @param statusReader gives null if the cluster is unavailable; the definition must then not be submitted */
@@ -164,12 +211,11 @@ final class SubmissionOptions {
 
     private SearchOptions createOptions(
             @Nullable TargetSpec spec, List<Request> targetRequests, int workerCount, WarmStartReader warmStart) {
-        if (campaignOptions.selectScope(spec).given() != null) {
-            throw new InputException(
-                    "a campaign does not support --given or a scope with 'given' yet; use 'ldfi exhaustive', or raise --max-faults by 1");
-        }
         List<Request> requests = deadline.readInput(() -> requestsOption.readRequests(targetRequests));
-        SearchOptions cold = campaignOptions.toSearchOptions(spec, requests, workerCount);
+        return addWarmStart(spec, campaignOptions.toSearchOptions(spec, requests, workerCount), warmStart);
+    }
+
+    private SearchOptions addWarmStart(@Nullable TargetSpec spec, SearchOptions cold, WarmStartReader warmStart) {
         SearchOptions warm = deadline.readInput(() -> warmStart.readWarmStart(cold));
         // Guesses for every size would use up a small budget before the smallest size is complete.
         long budget = campaignOptions.getMaxExperiments();

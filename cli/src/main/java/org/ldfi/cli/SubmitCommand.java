@@ -1,9 +1,12 @@
 package org.ldfi.cli;
 
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.SubmitReply;
+import org.ldfi.cli.report.PartBaselines;
+import org.ldfi.mesh.PartSelection;
 import org.ldfi.model.InputException;
 import org.ldfi.report.compare.WarmStart;
 import org.ldfi.report.store.CampaignDirectory;
@@ -41,25 +44,43 @@ final class SubmitCommand extends Subcommand {
             throw new InputException("--resume needs the --key of the campaign to continue");
         }
         try (ClusterConnection cluster = clusterOption.openConnection()) {
-            CampaignDefinition definition = submissionOptions.createClusterDefinition(
-                    cluster, cluster.getClient()::getClusterStatus, this::readWarmStart, getErr());
-            if (submissionKey != null) {
-                definition =
-                        definition.toBuilder().setSubmissionKey(submissionKey).build();
-            }
-            // The key names a finished campaign, as it does without --resume.
-            if (resumes && !cluster.hasFinishedCampaign(definition.getSubmissionKey())) {
-                cluster.checkResumable(definition, "--key");
-            }
-            SubmitReply reply = resumes
-                    ? cluster.getClient().submitOrResume(definition)
-                    : cluster.getClient().submitCampaign(definition);
+            Optional<PartSelection> selection = submissionOptions.selectParts();
+            SubmitReply reply = selection.filter(PartSelection::isDivided).isPresent()
+                    ? submitParts(cluster, selection.orElseThrow())
+                    : submitCampaign(cluster, selection.orElse(null));
             if (!reply.getCreated() && submissionKey != null) {
                 getErr().println("The key already names this campaign.");
             }
             getOut().println(reply.getCampaignId());
             return ExitCode.OK;
         }
+    }
+
+    private SubmitReply submitParts(ClusterConnection cluster, PartSelection selection) {
+        PartDefinitions definitions =
+                submissionOptions.createPartDefinitions(selection, cluster.getClient()::getClusterStatus, baselinePath);
+        return ClusterParts.submitParts(
+                cluster.getClient(),
+                submissionKey == null ? definitions : definitions.withSubmissionKey(submissionKey),
+                resumes);
+    }
+
+    private SubmitReply submitCampaign(ClusterConnection cluster, @Nullable PartSelection selection) {
+        if (selection != null) {
+            baselinePath = PartBaselines.selectBaseline(baselinePath, selection, getErr());
+        }
+        CampaignDefinition definition = submissionOptions.createClusterDefinition(
+                cluster, cluster.getClient()::getClusterStatus, this::readWarmStart, getErr());
+        if (submissionKey != null) {
+            definition = definition.toBuilder().setSubmissionKey(submissionKey).build();
+        }
+        // The key names a finished campaign, as it does without --resume.
+        if (resumes && !cluster.hasFinishedCampaign(definition.getSubmissionKey())) {
+            cluster.checkResumable(definition, "--key");
+        }
+        return resumes
+                ? cluster.getClient().submitOrResume(definition)
+                : cluster.getClient().submitCampaign(definition);
     }
 
     private SearchOptions readWarmStart(SearchOptions options) {

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.mesh.LocalHostPool;
 import org.ldfi.mesh.MeshLimits;
@@ -58,7 +59,11 @@ public final class TargetOptions {
             description = "With --evidence plain: misreport each delay by up to this much, from 0 to 20. Default: 0.")
     private int noisePercent;
 
-    @Option(names = "--flow", paramLabel = "NAME", description = "One of MESH's flows. Default: its only one.")
+    @Option(
+            names = "--flow",
+            paramLabel = "NAME",
+            description =
+                    "One of MESH's flows. Default: all of them for run, submit and validate; otherwise its only one.")
     private @Nullable String flowName;
 
     @Option(
@@ -67,6 +72,9 @@ public final class TargetOptions {
             description =
                     "How late a response is under a service-delay fault. Default: MESH's service_delay_ms, or 10s.")
     private @Nullable Duration serviceDelay;
+
+    /** The file is read once, since it may be a pipe. */
+    private TargetSpec.@Nullable MeshText cachedMesh;
 
     /** What the emulator reports. */
     public enum EvidenceKind {
@@ -94,6 +102,21 @@ public final class TargetOptions {
         }
     }
 
+    /** Returns the mesh file, if that is the only target and the emulator reports structured evidence of it. */
+    Optional<TargetSpec.MeshText> findMesh() {
+        return meshFile != null && findSpec() instanceof TargetSpec.MeshText mesh
+                ? Optional.of(mesh)
+                : Optional.empty();
+    }
+
+    /** Refuses the options that cannot apply to a campaign with several parts. */
+    void checkForParts() {
+        if (meshProcessCount != null) {
+            throw new InputException(
+                    "--mesh-processes runs one flow in one scope, with at most one given fault; select them with --flow, --scope and --given");
+        }
+    }
+
     /** Returns the chosen target, or null if the arguments name none. */
     public @Nullable TargetSpec findSpec() {
         if (experimentTimeout.isZero()) {
@@ -112,7 +135,8 @@ public final class TargetOptions {
             throw new InputException("--flow and --service-delay need a MESH file");
         }
         if (meshFile != null) {
-            TargetSpec.MeshText mesh = readMesh(meshFile);
+            TargetSpec.MeshText mesh = cachedMesh == null ? readMesh(meshFile) : cachedMesh;
+            cachedMesh = mesh;
             specs.add(isPlain ? new TargetSpec.PlainMesh(mesh, noisePercent) : mesh);
         }
         if (command != null) {
@@ -144,7 +168,7 @@ public final class TargetOptions {
         }
         TargetSpec.MeshText spec =
                 TargetSpec.MeshText.read(file, flowName, serviceDelay == null ? null : (int) serviceDelay.toMillis());
-        if (spec.parseMesh().version() == 1 && serviceDelay != null) {
+        if (spec.parseDocument().flows().get(0).version() == 1 && serviceDelay != null) {
             throw new InputException("--service-delay needs a mesh of version 2, but " + file + " has version 1");
         }
         return spec;

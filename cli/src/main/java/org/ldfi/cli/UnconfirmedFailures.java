@@ -57,7 +57,12 @@ final class UnconfirmedFailures {
                 && !hasFailingSubset(experiment)) {
             failuresByKey.merge(
                     key,
-                    new UnconfirmedFailure(experiment.faults(), experiment.seed(), experiment.request(), reason, 1),
+                    new UnconfirmedFailure(
+                            options.filter().addGivenFaults(experiment).faults(),
+                            experiment.seed(),
+                            experiment.request(),
+                            reason,
+                            1),
                     UnconfirmedFailures::mergeFailures);
         }
     }

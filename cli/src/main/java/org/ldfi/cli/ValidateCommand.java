@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.ldfi.mesh.CampaignPart;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.UnreachedSteps;
 import org.ldfi.model.Fault;
@@ -54,6 +55,12 @@ final class ValidateCommand extends Subcommand {
     @Override
     public Integer call() throws TargetException {
         TargetSpec spec = targetOptions.readSpec();
+        if (spec instanceof TargetSpec.MeshText mesh
+                && !listsPoints
+                && campaignOptions.selectParts(mesh).isDivided()) {
+            printParts(mesh);
+            return ExitCode.OK;
+        }
         try (TargetFactory factory = targetOptions.createFactory(spec)) {
             // No verdict follows, so the run need not wait for late work.
             factory.skipLateWork();
@@ -80,6 +87,28 @@ final class ValidateCommand extends Subcommand {
             }
             return ExitCode.OK;
         }
+    }
+
+    private void printParts(TargetSpec.MeshText mesh) throws TargetException {
+        PartPlan plan = PartPlan.create(
+                mesh,
+                campaignOptions.selectParts(mesh),
+                campaignOptions,
+                requestsOption,
+                campaignOptions::getWorkerCount);
+        getOut().println(Formats.sanitizeText(mesh.describeSource()) + " is valid");
+        printField("mesh", describeMesh(mesh.parseDocument().flows().get(0)));
+        for (PartPlan.Search search : plan.searches()) {
+            try (TargetFactory factory = search.spec().createFactory()) {
+                CampaignSize size = CampaignSize.measureSize(factory, search.options());
+                printField(
+                        "part",
+                        search.part().name() + ": " + InjectCommand.describeJudgement(size.judgement())
+                                + " for request 0, " + formatCount(size.points().size(), "injection point") + ", "
+                                + size.describeCost(search.spec(), campaignOptions.getExperimentDelay()));
+            }
+        }
+        plan.limits().forEach(limit -> printField("not covered", limit.message()));
     }
 
     private void printSize(TargetSpec spec, TargetFactory factory, CampaignSize size) {
@@ -120,7 +149,8 @@ final class ValidateCommand extends Subcommand {
             UnreachedSteps.describeSteps(meshText.parseMesh(), options.requests())
                     .forEach(step -> printField("not reached", step));
             meshText.parseDocument()
-                    .listLimits(meshText.parseMesh(), options.filter(), options.maxFaults(), options.maxCrashes())
+                    .listLimits(List.of(new CampaignPart(
+                            meshText.parseMesh(), "", options.filter(), options.maxFaults(), options.maxCrashes())))
                     .forEach(limit -> printField("not covered", limit.message()));
         }
         describeUncalledServices(size).ifPresent(note -> printField("note", note));

@@ -1,5 +1,6 @@
 package org.ldfi.cli;
 
+import java.util.Optional;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
 import picocli.CommandLine.Command;
@@ -20,6 +21,10 @@ final class WaitCommand extends Subcommand {
             InterruptNotice notice = new InterruptNotice(cluster.describeDetachedCampaign(campaignId), getErr());
             CampaignStatus status;
             try (notice) {
+                Optional<ClusterParts> parts = ClusterParts.find(cluster, campaignId);
+                if (parts.isPresent()) {
+                    return parts.get().awaitEnd(getOut(), getErr());
+                }
                 status = cluster.awaitEnd(campaignId, getErr());
             }
             StatusText.printStatus(status, getOut());

@@ -108,12 +108,8 @@ class IncidentExamplesTest {
         assertThat(runLdfi("exhaustive", mesh, "--flow", "read", "--given", "host*")
                         .err())
                 .contains("matches no fault");
-        assertThat(runLdfi("run", mesh, "--output", output).err()).contains("select it with --flow");
-        assertThat(runLdfi("run", mesh, "--flow", "read", "--output", output).err())
-                .contains("select it with --scope");
-        assertThat(runLdfi("run", mesh, "--flow", "read", "--scope", "zone-loss", "--output", output)
-                        .err())
-                .contains("does not support --given");
+        assertThat(runLdfi("exhaustive", mesh).err()).contains("select it with --flow");
+        assertThat(runLdfi("exhaustive", mesh, "--flow", "read").err()).contains("select it with --scope");
         assertThat(runLdfi("run", mesh, "--flow", "read", "--scope", "instances", "--output", output)
                         .assertExitCode(ExitCode.OK)
                         .out())

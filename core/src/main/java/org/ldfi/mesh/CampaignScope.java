@@ -57,16 +57,4 @@ public record CampaignScope(
         return new FaultFilter(
                 faultKinds.isEmpty() ? offered.defaults() : offered.selectKinds(faultKinds), include, exclude);
     }
-
-    /** Returns whether a campaign on {@code mesh} with these options and no given fault has all fault sets of this scope. */
-    boolean isCoveredBy(Mesh mesh, FaultFilter filter, int campaignMaxFaults, int campaignMaxCrashes) {
-        return given == null
-                && includesFlow(mesh)
-                && campaignMaxFaults >= resolveMaxFaults()
-                && campaignMaxCrashes >= resolveMaxCrashes()
-                && filter.kinds()
-                        .containsAll(createFilter(mesh.getOfferedKinds()).kinds())
-                && (filter.include().isEmpty() || filter.include().equals(include))
-                && exclude.containsAll(filter.exclude());
-    }
 }

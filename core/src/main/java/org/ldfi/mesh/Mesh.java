@@ -78,6 +78,20 @@ public record Mesh(
                 flow);
     }
 
+    Mesh withServices(List<Service> newServices) {
+        return new Mesh(
+                networkLatencyMs,
+                entry,
+                expectation,
+                requests,
+                newServices,
+                telemetry,
+                version,
+                zones,
+                serviceDelayMs,
+                flow);
+    }
+
     public Mesh withServiceDelayMs(int newDelayMs) {
         return new Mesh(
                 networkLatencyMs, entry, expectation, requests, services, telemetry, version, zones, newDelayMs, flow);
@@ -173,6 +187,10 @@ public record Mesh(
 
         public Service(String name, int replicas, List<Endpoint> endpoints) {
             this(name, replicas, endpoints, null, false, List.of(), List.of());
+        }
+
+        Service withEndpoints(List<Endpoint> newEndpoints) {
+            return new Service(name, replicas, newEndpoints, owner, isCritical, zones, hosts);
         }
     }
 

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.model.FaultFilter;
 import org.ldfi.model.InputException;
 import org.ldfi.model.NearestName;
 import org.ldfi.model.ScopeLimit;
@@ -39,7 +38,7 @@ public record MeshDocument(List<Mesh> flows, List<CampaignScope> scopes) {
         if (flowName == null) {
             if (flows.size() > 1) {
                 throw new InputException(
-                        "the mesh has the flows " + names + ", and a command runs only one; select it with --flow");
+                        "the mesh has the flows " + names + ", and this command runs only one; select it with --flow");
             }
             return flows.get(0);
         }
@@ -51,59 +50,89 @@ public record MeshDocument(List<Mesh> flows, List<CampaignScope> scopes) {
     }
 
     /**
-     * Returns the scope of a command on the flow {@code mesh}.
+     * Returns the scopes of a command on {@code selectedFlows}; never none.
      *
-     * @param scopeName null for the flow's only scope or, if {@code overrides} sets any value, for none of the file's
+     * @param scopeName null for all scopes of those flows or, if {@code overrides} sets any value, for none of the file's
      * @param overrides the values on the command line
      * @throws InputException if there is no such scope
      */
-    public CampaignScope selectScope(Mesh mesh, @Nullable String scopeName, CampaignScope overrides) {
+    public List<CampaignScope> selectScopes(
+            List<Mesh> selectedFlows, @Nullable String scopeName, CampaignScope overrides) {
         if (scopeName == null && (scopes.isEmpty() || !overrides.equals(CampaignScope.DEFAULT))) {
-            return overrides;
+            return List.of(overrides);
         }
-        List<CampaignScope> candidates =
-                scopes.stream().filter(scope -> scope.includesFlow(mesh)).toList();
+        List<CampaignScope> candidates = scopes.stream()
+                .filter(scope -> selectedFlows.stream().anyMatch(scope::includesFlow))
+                .toList();
         List<String> names = candidates.stream().map(CampaignScope::name).toList();
         if (scopeName == null) {
-            if (candidates.size() != 1) {
+            if (candidates.isEmpty()) {
                 throw new InputException(
-                        "the flow has the scopes " + names
-                                + ", and a command runs exactly one; select it with --scope, or define it with options such as --max-faults");
+                        "no scope of the mesh lists the flow; define one with options such as --max-faults");
             }
-            return candidates.get(0);
+            return candidates;
         }
         if (!names.contains(scopeName)) {
-            throw new InputException(
-                    "--scope: the flow has no scope '" + scopeName + "'" + NearestName.formatHint(scopeName, names));
+            throw new InputException("--scope: the " + (selectedFlows.size() > 1 ? "mesh" : "flow") + " has no scope '"
+                    + scopeName + "'" + NearestName.formatHint(scopeName, names));
         }
-        return candidates.get(names.indexOf(scopeName)).withOverrides(overrides);
+        return List.of(candidates.get(names.indexOf(scopeName)).withOverrides(overrides));
     }
 
-    /** Returns the parts of the file that a campaign on the flow {@code mesh} with these options does not test. */
-    public List<ScopeLimit> listLimits(Mesh mesh, FaultFilter filter, int maxFaults, int maxCrashes) {
+    /** Returns what the file has and a campaign of {@code testedParts} does not test. */
+    public List<ScopeLimit> listLimits(List<CampaignPart> testedParts) {
+        List<String> testedNames =
+                testedParts.stream().map(CampaignPart::getFlowName).distinct().toList();
+        List<Mesh> testedFlows = testedNames.stream().map(this::selectFlow).toList();
         List<ScopeLimit> limits = new ArrayList<>();
-        Mesh.Flow flow = mesh.flow();
         addLimit(
                 limits,
                 "untested-flows",
                 "the flows ",
                 listFlowNames().stream()
-                        .filter(name -> flow != null && !name.equals(flow.name()))
+                        .filter(name -> !testedNames.contains(name))
                         .toList());
         addLimit(
                 limits,
                 "untested-scopes",
                 "the scopes ",
                 scopes.stream()
-                        .filter(scope -> !scope.isCoveredBy(mesh, filter, maxFaults, maxCrashes))
+                        .filter(scope -> !isCovered(scope, testedFlows, testedParts))
                         .map(CampaignScope::name)
                         .toList());
         addLimit(
                 limits,
                 "critical-services",
                 "a failure of the entry under a service-wide fault of the critical services ",
-                mesh.listCriticalServices());
+                testedParts.stream()
+                        .flatMap(part -> part.mesh().listCriticalServices().stream())
+                        .distinct()
+                        .sorted()
+                        .toList());
         return limits;
+    }
+
+    /** Returns the limit that the pruned meshes of a campaign's parts cannot state. */
+    public List<ScopeLimit> listUncalledEndpointLimits() {
+        List<ScopeLimit> limits = new ArrayList<>();
+        addLimit(
+                limits,
+                "uncalled-endpoints",
+                "the steps of the endpoints that no flow calls: ",
+                MeshPruner.listUncalledEndpoints(this));
+        return limits;
+    }
+
+    private static boolean isCovered(CampaignScope scope, List<Mesh> testedFlows, List<CampaignPart> testedParts) {
+        try {
+            List<CampaignPart> parts = new PartSelection(testedFlows, List.of(scope)).listParts();
+            return !parts.isEmpty()
+                    && parts.stream()
+                            .allMatch(part -> testedParts.stream().anyMatch(tested -> tested.coversPart(part)));
+        } catch (InputException exception) {
+            // The scope has no valid parts in these flows, so none was tested.
+            return false;
+        }
     }
 
     private static void addLimit(List<ScopeLimit> limits, String kind, String messagePrefix, List<String> names) {

@@ -12,17 +12,53 @@ import java.util.function.Predicate;
  *
  * @param include globs on fault ids, where {@code *} matches anything; empty includes every id
  * @param exclude globs that remove ids from the included ones
+ * @param given the ids of the faults that are in every run. They are no injection points, so the fault sets of a search lack them
  */
-public record FaultFilter(List<FaultKind> kinds, List<String> include, List<String> exclude) {
+public record FaultFilter(List<FaultKind> kinds, List<String> include, List<String> exclude, List<String> given) {
     public static final FaultFilter DEFAULT = new FaultFilter(FaultKind.DEFAULTS, List.of(), List.of());
 
     public FaultFilter {
         kinds = kinds.stream().distinct().sorted().toList();
         include = List.copyOf(include);
         exclude = List.copyOf(exclude);
+        given = List.copyOf(given);
+    }
+
+    public FaultFilter(List<FaultKind> kinds, List<String> include, List<String> exclude) {
+        this(kinds, include, exclude, List.of());
+    }
+
+    public FaultFilter withGiven(FaultSet faults) {
+        return new FaultFilter(kinds, include, exclude, faults.getIds());
+    }
+
+    /** Returns the run that the target makes for {@code experiment} of a search. */
+    public Experiment addGivenFaults(Experiment experiment) {
+        return given.isEmpty()
+                ? experiment
+                : new Experiment(
+                        experiment.seed(),
+                        experiment.request(),
+                        experiment.faults().withAll(FaultSet.parse(given)),
+                        experiment.probeId());
+    }
+
+    /** Returns the members of {@code faults} that count toward the size of a set. */
+    public FaultSet removeGivenFaults(FaultSet faults) {
+        return given.isEmpty()
+                ? faults
+                : new FaultSet(faults.faults().stream()
+                        .filter(fault -> !given.contains(fault.getId()))
+                        .toList());
     }
 
     public Predicate<Fault> toPredicate() {
+        return given.isEmpty()
+                ? createGlobPredicate()
+                : createGlobPredicate().and(Predicate.not(FaultSet.parse(given)::contains));
+    }
+
+    private Predicate<Fault> createGlobPredicate() {
         if (include.isEmpty() && exclude.isEmpty()) {
             return fault -> kinds.contains(fault.kind());
         }

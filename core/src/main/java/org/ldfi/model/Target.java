@@ -35,6 +35,13 @@ public interface Target extends AutoCloseable {
         return Optional.empty();
     }
 
+    /**
+     * Checks that the target injects each of {@code kinds}. It is valid once {@link #run} has returned.
+     *
+     * @throws InputException if the target must declare one of them, and has not
+     */
+    default void checkFaultKinds(List<FaultKind> kinds) {}
+
     /** Returns whether {@link #runProbe} runs probes. It is valid once {@link #run} has returned. */
     default boolean offersProbes() {
         return false;

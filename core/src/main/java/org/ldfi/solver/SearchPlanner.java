@@ -56,6 +56,7 @@ public final class SearchPlanner {
 
     private boolean needsWholeRun() {
         return options.mode() == Mode.WHOLE_RUN
+                || !options.filter().given().isEmpty()
                 || !ModeledFeatures.includesKinds(options.filter().kinds());
     }
 

@@ -86,9 +86,11 @@ public final class SearchWorker {
     /** As {@link #callTarget(Experiment, Target)}, for a task with {@code purpose}. */
     public TargetAnswer callTarget(Experiment experiment, Purpose purpose, Target target) throws TargetException {
         if (!experiment.isProbe()) {
+            Experiment run = options.filter().addGivenFaults(experiment);
             Evidence evidence = experiment.faults().size() > options.maxFaults()
-                    ? target.runExploratory(experiment)
-                    : purpose == Purpose.PACK ? target.runTentative(experiment) : target.run(experiment);
+                    ? target.runExploratory(run)
+                    : purpose == Purpose.PACK ? target.runTentative(run) : target.run(run);
+            target.checkFaultKinds(options.filter().kinds());
             return new TargetAnswer.WholeRun(evidence, target.offersProbes() && !options.avoidsProbes());
         }
         Probe probe = strategy.createProbe(experiment);
@@ -148,7 +150,8 @@ public final class SearchWorker {
     }
 
     private TaskResult.Ran reduceEvidence(Task.Run task, Evidence evidence, boolean offersProbes, long elapsedMs) {
-        CheckedEvidence checked = EvidenceChecker.checkEvidence(task.experiment(), evidence);
+        CheckedEvidence checked =
+                EvidenceChecker.checkEvidence(options.filter().addGivenFaults(task.experiment()), evidence);
         TraceNode root = checked.getCompleteRoot();
         ByteString observation = root == null
                 ? strategy.reduceIncompleteEvidence(task.experiment(), evidence)

@@ -43,6 +43,7 @@ public final class SolverCodec {
                         .toList())
                 .addAllInclude(options.filter().include())
                 .addAllExclude(options.filter().exclude())
+                .addAllGiven(options.filter().given())
                 .setMode(options.mode().name())
                 .setPacking(options.packing().name())
                 .setConfirmCount(options.confirmCount())
@@ -82,7 +83,8 @@ public final class SolverCodec {
                                 .map(FaultKind::parse)
                                 .toList(),
                         message.getIncludeList(),
-                        message.getExcludeList()),
+                        message.getExcludeList(),
+                        message.getGivenList()),
                 SearchOptions.Mode.valueOf(message.getMode()),
                 SearchOptions.Packing.valueOf(message.getPacking()),
                 message.getConfirmCount(),

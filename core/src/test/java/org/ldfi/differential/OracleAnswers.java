@@ -1,6 +1,7 @@
 package org.ldfi.differential;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,8 +48,17 @@ public final class OracleAnswers {
             Map<Request, ExhaustiveSearch.Answer> answers = new HashMap<>();
             for (Request request : options.requests()) {
                 ExhaustiveSearch.Answer answer = answers.computeIfAbsent(
-                        projection.apply(request), unused -> oracle.findFailingSets(seed, request));
-                setsByScope.put(new Scope(seed, request), answer.failingSets());
+                        projection.apply(request),
+                        unused -> oracle.findFailingSets(
+                                seed,
+                                request,
+                                List.of(FaultSet.parse(options.filter().given()))));
+                setsByScope.put(
+                        new Scope(seed, request),
+                        answer.failingSets().stream()
+                                .map(options.filter()::removeGivenFaults)
+                                .sorted(Comparator.comparing(FaultSet::toString))
+                                .toList());
             }
             experimentCount += answers.values().stream()
                     .mapToLong(ExhaustiveSearch.Answer::experimentCount)

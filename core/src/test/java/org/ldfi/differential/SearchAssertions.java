@@ -29,7 +29,7 @@ public final class SearchAssertions {
     public static void assertFindingsReplay(Search search, Target target) {
         for (Finding finding : search.getFindings()) {
             Experiment experiment = finding.experiment();
-            assertThat(judgeExperiment(target, experiment))
+            assertThat(judgeExperiment(target, search.getOptions().filter().addGivenFaults(experiment)))
                     .as("replay of %s", experiment)
                     .isEqualTo(finding.judgement());
             assertThat(search.streamFailingSets(experiment.seed(), finding.requestIndex())
@@ -48,7 +48,8 @@ public final class SearchAssertions {
                 .forEach(set -> set.requests().stream().forEach(requestIndex -> {
                     Experiment experiment = new Experiment(
                             set.seed(), search.getOptions().requests().get(requestIndex), set.faults());
-                    Judgement judgement = judgeExperiment(target, experiment);
+                    Judgement judgement =
+                            judgeExperiment(target, search.getOptions().filter().addGivenFaults(experiment));
                     if (judgement.cause() == null
                             || !Finding.computeId(judgement.cause()).equals(set.findingId())) {
                         throw new AssertionError(

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.MeshPruner;
 import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.mesh.service.CompiledMesh;
 import org.ldfi.meshfile.MeshFile;
@@ -85,6 +86,31 @@ class Version2DifferentialTest {
         }
     }
 
+    @Test
+    void prunedMeshIsValidAndGivesTheSameEvidence() throws TargetException {
+        int prunedCount = 0;
+        for (long seed = 0; seed < CASE_COUNT; seed++) {
+            Mesh mesh = Version2MeshGenerator.generateMesh(seed);
+            Mesh pruned = MeshFile.parse(MeshFile.formatJson(MeshPruner.removeUncalledEndpoints(mesh)), "mesh");
+            prunedCount += pruned.equals(mesh) ? 0 : 1;
+            List<Fault> faults = new CompiledMesh(pruned).matchGivenFaults("*");
+            Experiment run = new Experiment(
+                    seed % 2,
+                    mesh.requests().get(0),
+                    new FaultSet(new SplittableRandom(seed)
+                            .ints(2, 0, faults.size())
+                            .mapToObj(faults::get)
+                            .toList()));
+
+            assertThat(EvidenceChecker.checkEvidence(run, new Emulator(pruned).run(run))
+                            .judgement())
+                    .as("seed " + seed)
+                    .isEqualTo(EvidenceChecker.checkEvidence(run, new Emulator(mesh).run(run))
+                            .judgement());
+        }
+        assertThat(prunedCount).isGreaterThan(CASE_COUNT / 10);
+    }
+
     private static DifferentialCase generateCase(long seed) {
         SplittableRandom random = new SplittableRandom(~seed);
         Mesh mesh = Version2MeshGenerator.generateMesh(seed);
@@ -93,9 +119,17 @@ class Version2DifferentialTest {
         List<FaultKind> kinds = random.ints(random.nextInt(2, 9), 0, offered.size())
                 .mapToObj(offered::get)
                 .toList();
+        List<Fault> faults = new CompiledMesh(mesh).matchGivenFaults("*");
         SearchOptions options = new OptionsBuilder(mesh.requests(), kinds.size() < 4 ? 3 : 2)
                 .setSeeds(mesh.getDefaultSeeds())
-                .setFilter(new FaultFilter(kinds, List.of(), List.of()))
+                .setFilter(new FaultFilter(
+                        kinds,
+                        List.of(),
+                        List.of(),
+                        seed % 5 == 4
+                                ? List.of(faults.get((int) (seed / 5 % faults.size()))
+                                        .getId())
+                                : List.of()))
                 .setAuditCount(random.nextBoolean() ? 0 : 20)
                 .setPacking(SearchOptions.Packing.values()[random.nextInt(3)])
                 .build();

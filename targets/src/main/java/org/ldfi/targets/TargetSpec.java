@@ -60,7 +60,7 @@ public sealed interface TargetSpec {
     /** Returns the kinds of fault that this target can inject. */
     @JsonIgnore
     default OfferedKinds getOfferedKinds() {
-        return this instanceof HttpServices ? OfferedKinds.PROXIED : OfferedKinds.EMULATED;
+        return this instanceof HttpServices ? OfferedKinds.PROXIED : OfferedKinds.COMMAND;
     }
 
     /** Encodes this specification for the campaign definition, whose format version covers it. */

@@ -69,7 +69,11 @@ public final class AcceptCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        CampaignDirectory directory = CampaignDirectory.open(path);
+        PartFinder.listDirectories(path, id).forEach(partPath -> acceptFindings(CampaignDirectory.open(partPath)));
+        return ExitCode.OK;
+    }
+
+    private void acceptFindings(CampaignDirectory directory) {
         List<Acceptance> entries =
                 new ArrayList<>(Files.exists(acceptedFile) ? AcceptedFindingsFile.read(acceptedFile) : List.of());
         LockFile lockFile = LockFile.read(acceptedFile, entries);
@@ -101,7 +105,6 @@ public final class AcceptCommand extends Subcommand {
         AtomicFiles.write(acceptedFile.toAbsolutePath(), output -> output.write(text.getBytes(StandardCharsets.UTF_8)));
         getOut().println("Accepted " + entryId + " (" + Formats.formatCount(profilesById.size(), "finding") + ") until "
                 + acceptance.expires() + ". Commit " + acceptedFile + " and " + LockFile.getPath(acceptedFile) + ".");
-        return ExitCode.OK;
     }
 
     private String resolveEntryId(CampaignDirectory directory, List<Acceptance> entries) {

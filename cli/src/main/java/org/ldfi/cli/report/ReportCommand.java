@@ -1,16 +1,17 @@
 package org.ldfi.cli.report;
 
 import java.nio.file.Path;
-import java.util.function.Function;
+import java.util.Optional;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.InterruptedRuns;
+import org.ldfi.cli.PartsOutput;
 import org.ldfi.cli.ResultSummary;
 import org.ldfi.cli.Subcommand;
 import org.ldfi.cli.TargetOptions;
 import org.ldfi.model.InputException;
 import org.ldfi.report.Report;
 import org.ldfi.report.store.CampaignDirectory;
-import org.ldfi.report.trace.TraceSource;
+import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.targets.TargetSpec;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,6 +39,10 @@ public final class ReportCommand extends Subcommand {
 
     @Override
     public Integer call() {
+        Optional<PartsDirectory> parts = PartsDirectory.find(path);
+        if (parts.isPresent() && targetOptions.findSpec() == null) {
+            return PartsOutput.rewriteReports(parts.get(), reportOptions, getOut());
+        }
         CampaignDirectory directory = InterruptedRuns.openDirectory(path, getErr());
         return directory.runLocked(() -> rewriteReports(directory));
     }
@@ -53,10 +58,9 @@ public final class ReportCommand extends Subcommand {
                     path
                             + ": the directory pins its own target, so this command takes no mesh and no target of another kind");
         }
-        Function<TraceSource, Report> writer = source -> reportOptions.rewriteReports(directory, source);
         Report report = spec == null
-                ? DirectoryTraces.useSource(directory, false, writer)
-                : DirectoryTraces.useSource(directory, spec, writer);
+                ? reportOptions.rewriteReports(directory)
+                : DirectoryTraces.useSource(directory, spec, source -> reportOptions.rewriteReports(directory, source));
         ResultSummary.printVerdict(report, path, getOut());
         ReportOptions.printStatuses(report, getOut());
         return ExitCode.ofReport(report);

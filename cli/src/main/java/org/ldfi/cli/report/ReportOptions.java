@@ -22,6 +22,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.LocalRerunner;
+import org.ldfi.mesh.PartSelection;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Target;
 import org.ldfi.report.PinnedAcceptances;
@@ -43,6 +44,7 @@ import org.ldfi.report.problem.ProblemFile;
 import org.ldfi.report.store.AtomicFiles;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignDirectoryWriter;
+import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.report.store.StopReason;
 import org.ldfi.report.trace.TraceRecorder;
 import org.ldfi.report.trace.TraceSource;
@@ -78,18 +80,46 @@ public final class ReportOptions {
     private List<Acceptance> givenAcceptances = List.of();
     private Map<String, Pin> lockedPins = Map.of();
     private final Map<String, Pin> baselinePins = new TreeMap<>();
+    private @Nullable Map<String, Pin> pinsOfAllParts;
     private @Nullable Comparison pendingComparison;
     private @Nullable TargetFactory attachedFactory;
     private @Nullable TargetSpec attachedMesh;
+
+    public @Nullable Path getBaselinePath() {
+        return baselinePath;
+    }
+
+    /** Replaces a baseline with several parts by the one that matches the undivided campaign of {@code selection}. */
+    public void selectBaselinePart(PartSelection selection) {
+        baselinePath = PartBaselines.selectBaseline(
+                baselinePath, selection, command.commandLine().getErr());
+    }
+
+    /** Returns the options for one part of a campaign, whose own baseline is {@code partBaselinePath}. */
+    public ReportOptions createPartOptions(@Nullable Path partBaselinePath) {
+        if (pinsOfAllParts == null) {
+            // An id that another part has pinned must not be pinned anew to whatever this part finds.
+            pinsOfAllParts = new TreeMap<>();
+            for (CampaignDirectory part :
+                    baselinePath == null ? List.<CampaignDirectory>of() : PartsDirectory.listCampaigns(baselinePath)) {
+                StoredAcceptances.readWithPins(part).pins().forEach(pinsOfAllParts::putIfAbsent);
+            }
+        }
+        ReportOptions options = new ReportOptions();
+        options.baselinePath = partBaselinePath;
+        options.acceptedFile = acceptedFile;
+        options.ciVariable = baselinePath == null ? ciVariable : null;
+        options.command = command;
+        options.baselinePins.putAll(pinsOfAllParts);
+        return options;
+    }
 
     /** Reads both inputs, so that a mistake in them is reported before a campaign starts. A later edit of the accepted findings has no effect. */
     public void validateInputs(Path outputPath) {
         givenAcceptances = acceptedFile == null ? List.of() : AcceptedFindingsFile.read(acceptedFile);
         if (baselinePath != null) {
             pendingComparison = Comparison.createPending(CampaignDirectory.open(baselinePath));
-            if (isSameDirectory(baselinePath, outputPath)) {
-                throw new InputException("--baseline " + baselinePath + " is the output directory itself");
-            }
+            checkBaselineDiffers(outputPath);
         }
         lockedPins = acceptedFile == null
                 ? Map.of()
@@ -140,6 +170,12 @@ public final class ReportOptions {
                 (id, pin) -> pins.merge(id, pin, (stored, inherited) -> stored.explicit() ? stored : inherited));
         pins.putAll(lockedPins);
         return new StoredAcceptances(acceptances, pins);
+    }
+
+    public void checkBaselineDiffers(Path outputPath) {
+        if (baselinePath != null && isSameDirectory(baselinePath, outputPath)) {
+            throw new InputException("--baseline " + baselinePath + " is the output directory itself");
+        }
     }
 
     private static boolean isSameDirectory(Path existingPath, Path otherPath) {
@@ -195,6 +231,11 @@ public final class ReportOptions {
         return attachedFactory != null && mayRunCommands
                 ? writer.apply(DirectoryTraces.createSource(directory, attachedFactory, false))
                 : DirectoryTraces.useSource(directory, mayRunCommands, writer);
+    }
+
+    /** As the other {@code rewriteReports}, for the target that {@code directory} pins. It runs no command. */
+    public Report rewriteReports(CampaignDirectory directory) {
+        return DirectoryTraces.useSource(directory, false, source -> rewriteReports(directory, source));
     }
 
     /** Writes the reports again. Without {@code --accepted}, the accepted findings of the last reports still apply. */

@@ -5,9 +5,11 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.InterruptedRuns;
+import org.ldfi.cli.PartsSummary;
 import org.ldfi.cli.ResultSummary;
 import org.ldfi.cli.Subcommand;
 import org.ldfi.model.InputException;
@@ -19,11 +21,13 @@ import org.ldfi.report.diagnosis.Diagnoses;
 import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.diagnosis.DiagnosisTree;
 import org.ldfi.report.format.FindingText;
+import org.ldfi.report.parts.PartsResult;
 import org.ldfi.report.problem.Problem;
 import org.ldfi.report.problem.ProblemFile;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.report.text.Formats;
 import org.ldfi.report.trace.Trace;
 import picocli.CommandLine.Command;
@@ -46,6 +50,13 @@ public final class ShowCommand extends Subcommand {
 
     @Override
     public Integer call() {
+        Optional<PartsDirectory> parts = PartsDirectory.find(path);
+        if (id != null) {
+            path = PartFinder.listDirectories(path, id).get(0);
+        } else if (parts.isPresent()) {
+            PartsSummary.printResult(parts.get(), PartsResult.read(parts.get()), Integer.MAX_VALUE, getOut());
+            return ExitCode.OK;
+        }
         CampaignDirectory directory = InterruptedRuns.openDirectory(path, getErr());
         CampaignResult result = directory.readResult();
         if (id == null) {

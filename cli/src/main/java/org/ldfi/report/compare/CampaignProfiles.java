@@ -74,7 +74,11 @@ public final class CampaignProfiles {
         }
         FindingSets sets = setsById.get(finding.id());
         int knownSize = Math.max(
-                finding.faults().size() - 1, sets == null ? 0 : Objects.requireNonNullElse(result.completeUpTo(), 0));
+                finding.faults().size() - 1,
+                sets == null
+                        ? 0
+                        : Objects.requireNonNullElse(result.completeUpTo(), 0)
+                                + result.scope().given().size());
         Symptoms.Run example = Symptoms.Run.of(finding.faults(), finding.request(), finding.reason());
         Cause cause = finding.cause();
         Optional<Diagnosis> diagnosis = diagnoses.findDiagnosis(finding);

@@ -36,7 +36,12 @@ final class Coverage {
     }
 
     /** Returns why the campaign's options forbid injecting {@code faults}. */
-    Optional<String> findExclusion(FaultSet faults) {
+    Optional<String> findExclusion(FaultSet runFaults) {
+        if (!runFaults.getIds().containsAll(options.filter().given())) {
+            return Optional.of(
+                    "each of its runs has " + String.join(" ", options.filter().given()));
+        }
+        FaultSet faults = options.filter().removeGivenFaults(runFaults);
         if (options.maxCrashes() < options.maxFaults() && faults.countCrashes() > options.maxCrashes()) {
             return Optional.of("its crash limit is " + options.maxCrashes());
         }
@@ -54,7 +59,7 @@ final class Coverage {
         if (completeSize == null) {
             return Optional.of("it is not complete at any size");
         }
-        return completeSize < faults.size()
+        return completeSize < options.filter().removeGivenFaults(faults).size()
                 ? Optional.of("it is complete only up to size " + completeSize)
                 : Optional.empty();
     }

@@ -27,8 +27,9 @@ public final class ProfileComparer {
                 .toList();
         SearchOptions options = baseline.readManifest().options();
         Coverage coverage = new Coverage(baseline.readResult(), options);
-        this.isInBaselineScope = faults -> faults.size() <= options.maxFaults()
-                && coverage.findExclusion(faults).isEmpty();
+        this.isInBaselineScope =
+                faults -> options.filter().removeGivenFaults(faults).size() <= options.maxFaults()
+                        && coverage.findExclusion(faults).isEmpty();
     }
 
     /** Returns the findings of {@code pending} but those of releases before 0.4.0, which named calls and causes differently. */

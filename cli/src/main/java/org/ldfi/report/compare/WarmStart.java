@@ -37,6 +37,7 @@ public final class WarmStart {
     public static SearchOptions addGuesses(CampaignDirectory baseline, SearchOptions options) {
         // A baseline of a larger size has several times the experiments that this campaign needs.
         if (options.mode() != SearchOptions.Mode.GUARDED
+                || !options.filter().given().isEmpty()
                 || baseline.readResult().maxFaults() > options.maxFaults()
                 || baseline.readResult().experimentCount() > MAX_GROWTH_FACTOR * readColdExperimentCount(baseline)) {
             return options;

@@ -41,18 +41,29 @@ public final class JUnitReport {
     private JUnitReport() {}
 
     public static void write(Report report, OutputStream output) throws IOException {
+        Element root = createRoot();
+        addSuite(root, report);
+        writeDocument(root, output);
+    }
+
+    static Element createRoot() throws IOException {
         try {
             Document document = DocumentBuilderFactory.newDefaultInstance()
                     .newDocumentBuilder()
                     .newDocument();
             document.setXmlStandalone(true);
-            Element root = document.createElement("testsuites");
-            document.appendChild(root);
-            addSuite(root, report);
+            return (Element) document.appendChild(document.createElement("testsuites"));
+        } catch (ParserConfigurationException e) {
+            throw new IOException(e);
+        }
+    }
+
+    static void writeDocument(Element root, OutputStream output) throws IOException {
+        try {
             Transformer transformer = TransformerFactory.newDefaultInstance().newTransformer();
             transformer.setOutputProperty(OutputKeys.INDENT, "yes");
-            transformer.transform(new DOMSource(document), new StreamResult(output));
-        } catch (ParserConfigurationException | TransformerException e) {
+            transformer.transform(new DOMSource(root.getOwnerDocument()), new StreamResult(output));
+        } catch (TransformerException e) {
             throw new IOException(e);
         }
     }
@@ -133,7 +144,7 @@ public final class JUnitReport {
     }
 
     /** @param attributes alternating names and values */
-    private static Element addElement(Element parent, String name, String... attributes) {
+    static Element addElement(Element parent, String name, String... attributes) {
         Element element = parent.getOwnerDocument().createElement(name);
         for (int index = 0; index < attributes.length; index += 2) {
             element.setAttribute(attributes[index], toXmlText(attributes[index + 1]));
@@ -142,7 +153,7 @@ public final class JUnitReport {
         return element;
     }
 
-    private static String toXmlText(String text) {
+    static String toXmlText(String text) {
         return ILLEGAL_CHARACTER.matcher(text).replaceAll("\uFFFD");
     }
 }

@@ -28,6 +28,9 @@ public final class MarkdownReport {
 
     private final List<String> lines = new ArrayList<>();
 
+    /** Rows beyond {@code maxRowCount} are only counted. */
+    public record Table(List<String> header, List<List<String>> rows, int maxRowCount) {}
+
     private MarkdownReport() {}
 
     public static void write(Report report, OutputStream output) throws IOException {
@@ -40,6 +43,16 @@ public final class MarkdownReport {
                 .filter(problem -> !problem.accepted())
                 .limit(Problem.TOP_COUNT)
                 .forEach(problem -> markdown.addDetails(report.getFirstEntry(problem), report.result()));
+        output.write((String.join("\n", markdown.lines) + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Writes the summary of a campaign with several parts. */
+    public static void writeOverview(String verdict, List<String> notes, List<Table> tables, OutputStream output)
+            throws IOException {
+        MarkdownReport markdown = new MarkdownReport();
+        markdown.lines.addAll(List.of("# " + escapeText(verdict), ""));
+        notes.forEach(note -> markdown.lines.add("- " + escapeText(note)));
+        tables.forEach(table -> markdown.addTable(table.header(), table.rows(), table.maxRowCount()));
         output.write((String.join("\n", markdown.lines) + "\n").getBytes(StandardCharsets.UTF_8));
     }
 

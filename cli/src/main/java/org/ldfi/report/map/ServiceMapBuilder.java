@@ -113,21 +113,30 @@ public final class ServiceMapBuilder {
     }
 
     public ServiceMap build(CampaignResult result) {
-        int verifiedSize = Math.min(result.findTrustedSize().orElse(-1), uncertainSize - 1);
+        int givenCount = result.scope().given().size();
+        boolean failsWithGivenAlone =
+                result.findings().stream().anyMatch(finding -> finding.faults().size() == givenCount);
+        int verifiedSize = failsWithGivenAlone
+                ? -1
+                : Math.min(result.findTrustedSize().orElse(-1), uncertainSize - givenCount - 1);
         List<ServiceMap.Service> services = talliesByService.entrySet().stream()
-                .map(entry -> buildService(entry.getKey(), entry.getValue(), verifiedSize, result.findings()))
+                .map(entry -> buildService(entry.getKey(), entry.getValue(), verifiedSize, result))
                 .toList();
         long unattributedFaultCount =
                 servicesByFault.values().stream().filter(Optional::isEmpty).count();
         return new ServiceMap(services, failingSetCount, (int) unattributedFaultCount);
     }
 
-    private ServiceMap.Service buildService(String name, Tally tally, int verifiedSize, List<FindingRecord> findings) {
+    private ServiceMap.Service buildService(String name, Tally tally, int verifiedSize, CampaignResult result) {
+        List<FindingRecord> findings = result.findings();
+        int givenCount = result.scope().given().size();
         return new ServiceMap.Service(
                 name,
                 tally.depth,
                 List.copyOf(tally.callees),
-                tally.isInScope && verifiedSize >= 0 ? Math.min(verifiedSize, tally.smallestSetSize - 1) : null,
+                tally.isInScope && verifiedSize >= 0
+                        ? Math.min(verifiedSize, tally.smallestSetSize - givenCount - 1)
+                        : null,
                 tally.failingSetCount > 0 ? tally.smallestSetSize : null,
                 tally.failingSetCount,
                 selectIds(findings, finding -> tally.findingIds.contains(finding.id())),

@@ -58,6 +58,11 @@ public final class CampaignDirectory {
         if (!Files.isDirectory(path)) {
             throw new InputException(path + ": no such directory");
         }
+        PartsDirectory.find(path).ifPresent(parts -> {
+            throw new InputException(path
+                    + ": the campaign has several parts, and this command reads only one; name its directory, such as "
+                    + parts.resolvePart(parts.manifest().parts().get(0)));
+        });
         if (!holdsCampaign(path)) {
             throw new InputException(path + ": not the output directory of a campaign; it has no " + MANIFEST_FILE);
         }

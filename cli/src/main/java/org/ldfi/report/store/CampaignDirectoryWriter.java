@@ -241,6 +241,12 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
             }
             return Optional.of(stored);
         }
+        checkUnused(path, CampaignDirectory.MANIFEST_FILE);
+        return Optional.empty();
+    }
+
+    /** Refuses a {@code path} that holds anything but the remains of an interrupted write of {@code manifestName}. */
+    static void checkUnused(Path path, String manifestName) throws IOException {
         if (Files.exists(path)) {
             if (!Files.isDirectory(path)) {
                 throw new InputException(path + ": not a directory; choose another --output");
@@ -250,7 +256,7 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
                 Optional<String> unrelatedName = entries.map(
                                 entry -> entry.getFileName().toString())
                         .filter(name -> !name.equals(DirectoryLock.FILE_NAME)
-                                && !SyncedFiles.isTemporaryName(name, CampaignDirectory.MANIFEST_FILE))
+                                && !SyncedFiles.isTemporaryName(name, manifestName))
                         .findFirst();
                 if (unrelatedName.isPresent()) {
                     throw new InputException(path + ": the directory holds unrelated files, such as "
@@ -258,6 +264,5 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
                 }
             }
         }
-        return Optional.empty();
     }
 }

@@ -70,6 +70,7 @@ public record CampaignResult(
      * @param uncoveredFaultKinds the kinds that ldfi can inject and this campaign did not
      * @param search {@code guarded} or {@code whole-run}
      * @param unreachedSteps the steps of a mesh that no sampled request reaches; null if the mesh is not known
+     * @param given the faults that were in every run. They are in each stored set, and count toward no size of the result
      */
     public record Scope(
             String target,
@@ -84,7 +85,8 @@ public record CampaignResult(
             int maxCrashes,
             List<String> classBy,
             String search,
-            @OptionalKey @Nullable List<String> unreachedSteps) {}
+            @OptionalKey @Nullable List<String> unreachedSteps,
+            @OptionalKey List<String> given) {}
 
     /**
      * How much of the answer ran and how much was derived from lineage. A set counts once for each seed and each group

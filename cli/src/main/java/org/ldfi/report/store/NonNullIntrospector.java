@@ -8,6 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultFilter;
 import org.ldfi.solver.SearchOptions;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
@@ -27,6 +28,8 @@ final class NonNullIntrospector extends JacksonAnnotationIntrospector {
             Set.of("endpoint", "result", "formerId", "otherIds"),
             Experiment.class,
             Set.of("probeId"),
+            FaultFilter.class,
+            Set.of("given"),
             SearchOptions.class,
             Set.of("warmProbes", "auditBudgetMs", "avoidsProbes"));
 

@@ -56,6 +56,7 @@ public final class ResultFacts {
                 "faults",
                 "up to " + result.maxFaults() + " at once: " + String.join(", ", scope.faultKinds()),
                 scope.maxCrashes() < result.maxFaults() ? "at most " + formatCount(scope.maxCrashes(), "crash") : "",
+                joinValues("in addition, in every run: ", scope.given()),
                 joinValues("only ", scope.include()),
                 joinValues("except ", scope.exclude()),
                 joinValues("not injected: ", scope.uncoveredFaultKinds()));

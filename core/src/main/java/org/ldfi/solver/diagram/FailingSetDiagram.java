@@ -84,6 +84,29 @@ public final class FailingSetDiagram {
                 faults, nodes, root, labels -> labels.stream().map(mapping).toList());
     }
 
+    /** Returns the sets with {@code added} in each of them. No set may have it already. */
+    public FailingSetDiagram withFault(Fault added) {
+        NodeTable extended = new NodeTable();
+        NodeCopier copier = new NodeCopier(nodes, extended, index -> index, UnaryOperator.identity());
+        int offset = nodes.getLeafCount();
+        int[] results = new int[offset + nodes.getNodeCount()];
+        // A node's children have smaller references than it has.
+        for (int node = -offset; node < nodes.getNodeCount(); node++) {
+            results[node + offset] = NodeTable.isLeaf(node)
+                            || faults.get(nodes.getFaultIndex(node)).compareTo(added) > 0
+                    ? extended.internNode(faults.size(), copier.copyNodes(node), EMPTY)
+                    : extended.internNode(
+                            nodes.getFaultIndex(node),
+                            results[nodes.getHigh(node) + offset],
+                            results[nodes.getLow(node) + offset]);
+        }
+        return copyDiagram(
+                Stream.concat(faults.stream(), Stream.of(added)).toList(),
+                extended,
+                results[root + offset],
+                UnaryOperator.identity());
+    }
+
     /** Counts the sets by label and size, smallest first. */
     public void countSets(CountConsumer consumer) {
         // For each reference, the number of paths to it from the root that have `size` faults, and that have one more.

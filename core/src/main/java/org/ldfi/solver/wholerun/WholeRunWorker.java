@@ -15,7 +15,7 @@ import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
-import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Results;
 import org.ldfi.model.Span;
@@ -35,7 +35,7 @@ public final class WholeRunWorker implements StrategyWorker {
 
     private final int maxFaults;
     private final boolean hasSeveralGroups;
-    private final List<FaultKind> kinds;
+    private final FaultFilter filter;
     private final Predicate<Fault> isInScope;
     private final Map<Fault, Integer> pointIds = new ConcurrentHashMap<>();
     private final Map<ReferenceKey, List<Reference>> referencesByKey = new ConcurrentHashMap<>();
@@ -46,7 +46,7 @@ public final class WholeRunWorker implements StrategyWorker {
         maxFaults = options.maxFaults();
         hasSeveralGroups = new RequestGroups(options).getGroupCount() > 1;
         analyzer = new TraceAnalyzer(options);
-        kinds = options.filter().kinds();
+        filter = options.filter();
         isInScope = options.filter().toPredicate();
     }
 
@@ -76,7 +76,7 @@ public final class WholeRunWorker implements StrategyWorker {
         observation.setAttributesUntraced(hasSeveralGroups && !evidence.attributesTraced());
         // Only a passing set below the size limit is ever extended.
         if (experiment.faults().size() < maxFaults && root.getResult().equals(Results.PASS)) {
-            Set<Fault> points = InjectionPoints.collectPoints(root, kinds, isInScope);
+            Set<Fault> points = InjectionPoints.collectPoints(root, filter.kinds(), isInScope);
             if (evidence.notes() != null) {
                 evidence.notes().otherPoints().stream().filter(isInScope).forEach(points::add);
                 points.removeIf(point -> !experiment.faults().contains(point)
@@ -92,7 +92,8 @@ public final class WholeRunWorker implements StrategyWorker {
 
     @Override
     public ByteString reduceIncompleteEvidence(Experiment experiment, Evidence evidence) {
-        TraceNode root = EvidenceChecker.checkEvidence(experiment, evidence).root();
+        TraceNode root = EvidenceChecker.checkEvidence(filter.addGivenFaults(experiment), evidence)
+                .root();
         return root == null || evidence.structured()
                 ? ByteString.EMPTY
                 : WholeRunObservation.newBuilder()

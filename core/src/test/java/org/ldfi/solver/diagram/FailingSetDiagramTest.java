@@ -222,6 +222,23 @@ class FailingSetDiagramTest {
         }
     }
 
+    @Test
+    void addedFaultJoinsEverySetAtItsPositionInTheOrder() {
+        checkSamples((sample, random) -> {
+            Fault added = new Fault(FaultKind.CRASH, "store." + random.nextInt(100, 1000));
+            Map<Row, String> expectedRows = new HashMap<>();
+            sample.findingIdsByRow.forEach((row, findingId) -> expectedRows.put(
+                    new Row(row.seed(), row.requestIndex(), row.faults().with(added)), findingId));
+
+            FailingSetDiagram extended = sample.builder.build().withFault(added);
+
+            assertThat(listRows(DiagramCodec.decodeDiagram(DiagramCodec.encodeDiagram(extended))))
+                    .isEqualTo(expectedRows);
+            assertThat(extended.streamSets().map(set -> set.faults().toString()))
+                    .isSorted();
+        });
+    }
+
     private static Map<Row, String> listRows(FailingSetDiagram diagram) {
         Map<Row, String> rows = new HashMap<>();
         diagram.streamSets()

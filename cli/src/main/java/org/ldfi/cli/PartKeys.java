@@ -1,0 +1,63 @@
+package org.ldfi.cli;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.report.store.PartsManifest;
+import org.ldfi.report.store.StoreJson;
+
+/**
+ * Relates the parts of a campaign on a coordinator, to which each is a campaign of its own. Their submission keys share a
+ * prefix, and a label of the first part holds the manifest.
+ */
+final class PartKeys {
+    private static final String MANIFEST_LABEL = "parts";
+    private static final String SEPARATOR = "#part-";
+    private static final Pattern PART_KEY = Pattern.compile("(?s)(.+)" + SEPARATOR + "[0-9]+");
+
+    private PartKeys() {}
+
+    static String formatKey(PartsManifest manifest, int partIndex) {
+        return manifest.submissionKey() + SEPARATOR + partIndex;
+    }
+
+    static CampaignDefinition attachKey(CampaignDefinition definition, PartsManifest manifest, int partIndex) {
+        CampaignDefinition.Builder builder = definition.toBuilder().setSubmissionKey(formatKey(manifest, partIndex));
+        if (partIndex == 0) {
+            builder.putLabels(MANIFEST_LABEL, StoreJson.MAPPER.writeValueAsString(manifest));
+        }
+        return builder.build();
+    }
+
+    /** Returns the manifest of the campaign of which {@code campaignId} is a part, if it is one. */
+    static Optional<PartsManifest> findManifest(CampaignClient client, long campaignId) {
+        Matcher matcher =
+                PART_KEY.matcher(client.getStatus(campaignId).getSummary().getSubmissionKey());
+        return Optional.ofNullable(
+                        matcher.matches() ? mapSummariesByKey(client).get(matcher.group(1) + SEPARATOR + 0) : null)
+                .map(first -> client.getDefinition(first.getCampaignId())
+                        .getLabelsMap()
+                        .get(MANIFEST_LABEL))
+                .map(json -> StoreJson.MAPPER.readValue(json, PartsManifest.class));
+    }
+
+    /** Returns one element for each part, which is empty if the coordinator does not have the part. */
+    static List<Optional<CampaignSummary>> listSummaries(CampaignClient client, PartsManifest manifest) {
+        Map<String, CampaignSummary> summariesByKey = mapSummariesByKey(client);
+        return IntStream.range(0, manifest.parts().size())
+                .mapToObj(index -> Optional.ofNullable(summariesByKey.get(formatKey(manifest, index))))
+                .toList();
+    }
+
+    private static Map<String, CampaignSummary> mapSummariesByKey(CampaignClient client) {
+        return client.listCampaigns().stream()
+                .collect(Collectors.toMap(CampaignSummary::getSubmissionKey, summary -> summary));
+    }
+}

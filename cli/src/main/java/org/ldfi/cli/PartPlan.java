@@ -1,0 +1,114 @@
+package org.ldfi.cli;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.mesh.CampaignPart;
+import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.PartSelection;
+import org.ldfi.meshfile.MeshFile;
+import org.ldfi.model.Request;
+import org.ldfi.model.ScopeLimit;
+import org.ldfi.model.TargetException;
+import org.ldfi.report.store.PartsManifest;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.targets.TargetFactory;
+import org.ldfi.targets.TargetSpec;
+
+/**
+ * The searches of a campaign on several flows, scopes or given faults.
+ *
+ * @param limits what the mesh file has and no search tests
+ */
+record PartPlan(String sourceName, List<Search> searches, List<ScopeLimit> limits) {
+    private static final int MAX_NAME_LENGTH = 120;
+
+    /** @param spec a mesh with only the part's flow and the endpoints that it calls */
+    record Search(PartsManifest.Part part, TargetSpec.MeshText spec, SearchOptions options) {}
+
+    /** Leaves out each part whose runs pass and reach no injection point, unless all of its scope's parts are such. */
+    static PartPlan create(
+            TargetSpec.MeshText file,
+            PartSelection selection,
+            CampaignOptions campaignOptions,
+            RequestsOption requestsOption,
+            ToIntFunction<TargetFactory> workerCounter) {
+        List<CampaignPart> parts = selection.listParts();
+        List<Request> commonRequests = requestsOption.readRequests(List.of());
+        List<Search> searches = new ArrayList<>();
+        List<Search> emptySearches = new ArrayList<>();
+        Set<String> usedNames = new HashSet<>();
+        Map<@Nullable String, TargetSpec.MeshText> specsByFlow = new HashMap<>();
+        for (CampaignPart part : parts) {
+            TargetSpec.MeshText spec = specsByFlow.computeIfAbsent(
+                    part.getFlowName(),
+                    name -> new TargetSpec.MeshText(
+                            file.sourceName(), MeshFile.formatJson(part.mesh()), null, file.serviceDelayMs()));
+            try (TargetFactory factory = spec.createFactory()) {
+                Search search = new Search(
+                        createPart(part, usedNames),
+                        spec,
+                        campaignOptions.toSearchOptions(
+                                spec,
+                                part.filter(),
+                                part.maxFaults(),
+                                part.maxCrashes(),
+                                commonRequests.isEmpty() ? factory.getRequests() : commonRequests,
+                                workerCounter.applyAsInt(factory)));
+                (CampaignSize.hasPoints(factory, search.options()) ? searches : emptySearches).add(search);
+            } catch (TargetException e) {
+                throw new IllegalStateException("the emulator gave no answer", e);
+            }
+        }
+        for (Search empty : emptySearches) {
+            if (searches.stream()
+                    .noneMatch(
+                            search -> search.part().scope().equals(empty.part().scope()))) {
+                throw CampaignSize.createNoPointsError(empty.options());
+            }
+        }
+
+        List<ScopeLimit> limits = new ArrayList<>(file.parseDocument().listLimits(parts));
+        limits.addAll(file.parseDocument().listUncalledEndpointLimits());
+        if (!emptySearches.isEmpty()) {
+            List<String> names =
+                    emptySearches.stream().map(search -> search.part().name()).toList();
+            limits.add(new ScopeLimit(
+                    "empty-parts",
+                    String.join(",", names),
+                    "the parts that have no injection point in scope: " + String.join(", ", names)));
+        }
+        return new PartPlan(file.sourceName(), searches, limits);
+    }
+
+    /** Names differ also on a file system that ignores case. */
+    private static PartsManifest.Part createPart(CampaignPart part, Set<String> usedNames) {
+        String baseName = StringUtils.left(
+                Stream.concat(Stream.of(part.getFlowName(), part.scopeName()), part.filter().given().stream())
+                        .filter(StringUtils::isNotEmpty)
+                        .collect(Collectors.joining("."))
+                        .replaceAll("[^\\w.-]", "-")
+                        .replaceAll("^-|\\.$", "_"),
+                MAX_NAME_LENGTH);
+        String name = baseName;
+        for (int number = 2; !usedNames.add(name.toLowerCase(Locale.ROOT)); number++) {
+            name = baseName + "-" + number;
+        }
+        Mesh.Flow flow = part.mesh().flow();
+        return new PartsManifest.Part(
+                name,
+                part.getFlowName(),
+                flow == null ? null : flow.owner(),
+                part.scopeName(),
+                part.filter().given());
+    }
+}

@@ -1,0 +1,176 @@
+package org.ldfi.report.parts;
+
+import static org.ldfi.report.text.Formats.formatCount;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.ldfi.report.Report;
+import org.ldfi.report.compare.Acceptance;
+import org.ldfi.report.parts.PartsResult.PartOutcome;
+import org.ldfi.report.parts.PartsResult.SharedProblem;
+import org.ldfi.report.problem.Problem;
+import org.ldfi.report.store.PartsManifest;
+import org.ldfi.report.store.Verdict;
+
+/** Combines the reports of a campaign's parts. It keeps only their summaries, so that they need not fit in memory together. */
+public final class PartsResultBuilder {
+    private static final int MAX_NAMED_PART_COUNT = 3;
+    private static final Comparator<SharedProblem> RANK_ORDER = Comparator.comparing(SharedProblem::accepted)
+            .thenComparing(problem -> !problem.brokenInvariant())
+            .thenComparingInt(problem -> problem.example().faults().size())
+            .thenComparingInt(problem -> -problem.flows().size());
+
+    private final PartsManifest manifest;
+    private final Map<PartsManifest.Part, PartOutcome> outcomesByPart = new HashMap<>();
+    private final Map<String, SharedProblem> problemsById = new LinkedHashMap<>();
+    private final Map<String, List<String>> partNamesByWarning = new LinkedHashMap<>();
+    private final Map<String, Integer> unusedCountsByAcceptanceId = new LinkedHashMap<>();
+    private final Set<String> warnings = new LinkedHashSet<>();
+    private long stillFailingCount;
+    private long missingRerunCount;
+    private boolean isVerdictWithheld;
+
+    public PartsResultBuilder(PartsManifest manifest) {
+        this.manifest = manifest;
+    }
+
+    public void addPart(PartsManifest.Part part, Report report) {
+        outcomesByPart.put(
+                part,
+                new PartOutcome(
+                        part,
+                        report.result().verdict(),
+                        report.result().stopReason(),
+                        report.describeVerdict(),
+                        report.result().findings().size(),
+                        report.result().experimentCount(),
+                        report.comparison() == null ? "" : report.comparison().describeCounts()));
+        for (Problem problem : report.problems()) {
+            Report.Entry entry = report.getFirstEntry(problem);
+            problemsById.merge(
+                    problem.id(),
+                    new SharedProblem(
+                            problem.id(),
+                            problem.brokenInvariant(),
+                            problem.accepted(),
+                            problem.title(),
+                            problem.change(),
+                            Stream.ofNullable(part.flow()).toList(),
+                            List.of(part.name()),
+                            new PartsResult.Example(
+                                    part.name(),
+                                    entry.finding().id(),
+                                    entry.sentence(),
+                                    entry.finding().faults())),
+                    PartsResultBuilder::mergeProblems);
+        }
+        report.listWarnings()
+                .forEach(warning -> partNamesByWarning
+                        .computeIfAbsent(warning, key -> new ArrayList<>())
+                        .add(part.name()));
+        report.unusedAcceptances().stream()
+                .map(Acceptance::id)
+                .distinct()
+                .forEach(id -> unusedCountsByAcceptanceId.merge(id, 1, Integer::sum));
+        stillFailingCount += report.countStillFailingFindings();
+        missingRerunCount += report.countMissingReruns();
+    }
+
+    private static SharedProblem mergeProblems(SharedProblem first, SharedProblem second) {
+        SharedProblem leading = RANK_ORDER.compare(second, first) < 0 ? second : first;
+        return new SharedProblem(
+                first.id(),
+                first.brokenInvariant() || second.brokenInvariant(),
+                first.accepted() && second.accepted(),
+                leading.title(),
+                leading.change(),
+                Stream.concat(first.flows().stream(), second.flows().stream())
+                        .distinct()
+                        .toList(),
+                Stream.concat(first.parts().stream(), second.parts().stream()).toList(),
+                leading.example());
+    }
+
+    public void addWarning(String warning) {
+        warnings.add(warning);
+    }
+
+    /** Makes the result incomplete even if every part has a stored verdict, which the cluster may have retracted. */
+    public void markIncomplete(String reason) {
+        isVerdictWithheld = true;
+        warnings.add(reason);
+    }
+
+    public PartsResult build() {
+        List<PartOutcome> outcomes = manifest.parts().stream()
+                .map(part -> outcomesByPart.getOrDefault(
+                        part,
+                        new PartOutcome(part, Verdict.INCOMPLETE, null, "INCOMPLETE: it has no result", 0, 0, "")))
+                .toList();
+        long incompleteCount = outcomes.stream()
+                .filter(outcome -> outcome.verdict() == Verdict.INCOMPLETE)
+                .count();
+        Verdict verdict = isVerdictWithheld
+                ? Verdict.INCOMPLETE
+                : Verdict.combineVerdicts(
+                        outcomes.stream().map(PartOutcome::verdict).toList());
+        return new PartsResult(
+                verdict,
+                describeVerdict(verdict, incompleteCount),
+                manifest.targetSource(),
+                outcomes,
+                problemsById.values().stream().sorted(RANK_ORDER).toList(),
+                listWarnings(),
+                manifest.limits());
+    }
+
+    private String describeVerdict(Verdict verdict, long incompleteCount) {
+        String parts = formatCount(manifest.parts().size(), "part");
+        long acceptedCount =
+                problemsById.values().stream().filter(SharedProblem::accepted).count();
+        String problems = formatCount(problemsById.size(), "problem")
+                + (acceptedCount == 0 ? "" : " (" + acceptedCount + " accepted)");
+        String reruns = (stillFailingCount == 0
+                        ? ""
+                        : "; " + formatCount(stillFailingCount, "earlier finding")
+                                + " failed again outside their scopes")
+                + (missingRerunCount == 0
+                        ? ""
+                        : "; no rerun gave an answer for " + formatCount(missingRerunCount, "earlier finding"));
+        String passLabel = missingRerunCount > 0 ? "INCOMPLETE" : "PASS";
+        return switch (verdict) {
+                    case NO_BUG -> (stillFailingCount > 0 ? "STILL FAILING" : passLabel) + ": no bug in " + parts;
+                    case BUGS_FOUND -> "BUGS FOUND: " + problems + ", complete in " + parts;
+                    case INCOMPLETE ->
+                        "INCOMPLETE: no verdict for " + (incompleteCount == 0 ? "" : incompleteCount + " of ") + parts
+                                + (problemsById.isEmpty() ? "" : "; " + problems + " so far");
+                }
+                + reruns;
+    }
+
+    private List<String> listWarnings() {
+        List<String> lines = new ArrayList<>(warnings);
+        partNamesByWarning.forEach((warning, names) -> lines.add(formatNames(names) + ": " + warning));
+        unusedCountsByAcceptanceId.forEach((id, partCount) -> {
+            if (partCount == manifest.parts().size()) {
+                lines.add(id + " is accepted, but not among the findings.");
+            }
+        });
+        return lines;
+    }
+
+    /** Returns the first few of {@code names}, and the number of the others. */
+    public static String formatNames(List<String> names) {
+        return names.size() <= MAX_NAMED_PART_COUNT
+                ? String.join(", ", names)
+                : String.join(", ", names.subList(0, MAX_NAMED_PART_COUNT)) + " and "
+                        + (names.size() - MAX_NAMED_PART_COUNT) + " more";
+    }
+}
