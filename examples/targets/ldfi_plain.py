@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
-from ldfi_target import Encoder, Span, identify_build, write_answer
+from ldfi_target import Deployment, Encoder, Span, compute_effects, identify_build, write_answer
 
 LATENCY_MS = 1
 Json = dict[str, Any]
@@ -41,6 +41,7 @@ class Invocation:
     mode: str
     promises: Promises | None = None
     true_tests: frozenset[str] | None = None
+    deployment: Deployment | None = None
     # Handlers run in program order and not in virtual time, so tests read the additions of an earlier pass.
     known_additions: list[tuple[str, int]] = field(default_factory=list)
     additions: list[tuple[str, int]] = field(default_factory=list)
@@ -87,22 +88,24 @@ class Context:
         name = self._number_name(call_name)
         path = self.path_prefix + name
         request = json.dumps([instance.rpartition(".")[0], message], sort_keys=True)
-        rpc = self.span.add_child("rpc", name, self._time_ms, instance=instance, input=request)
-        stubs, faults = self.invocation.stubs, self.invocation.faults
+        stubs, deployment = self.invocation.stubs, self.invocation.deployment
+        fields = deployment.get_span_fields(instance) if deployment else {}
+        rpc = self.span.add_child("rpc", name, self._time_ms, instance=instance, input=request, **fields)
+        effects = compute_effects(self.invocation.faults, rpc, path)
         stub = stubs.get(path, None if self.path_prefix else stubs.get(call_name))
         result: str | None = None
         sent_ms = self._time_ms + LATENCY_MS
         if stub is not None:
             result = {"drop": None, "refuse": "unavailable"}.get(stub["action"], stub.get("result"))
             sent_ms += stub["delay_ms"]
-        elif f"drop-request:{path}" not in faults:
-            result = "unavailable"
-            if f"crash:{instance}" not in faults:
+        elif not effects.drops_request:
+            result = effects.injected_result
+            if result is None:
                 handler = run_handler(self.invocation, request, path + "/", sent_ms)
                 rpc.children.append(handler)
-                result, sent_ms = handler.result, handler.end_ms
+                result, sent_ms = handler.result, handler.end_ms + effects.handler_delay_ms
         deadline_ms = self._time_ms + timeout_ms
-        if result is None or f"drop-response:{path}" in faults or sent_ms + LATENCY_MS > deadline_ms:
+        if result is None or effects.drops_response or sent_ms + LATENCY_MS > deadline_ms:
             rpc.set_result("timeout", deadline_ms)
         else:
             rpc.set_result(result, sent_ms + LATENCY_MS)
@@ -205,7 +208,10 @@ def run_invocation(invocation: Invocation, request: str) -> tuple[Span, str | No
 
 
 def serve_handlers(
-    handlers: dict[str, Callable[[Context], str]], version: str | None = None, promises: Promises | None = None
+    handlers: dict[str, Callable[[Context], str]],
+    version: str | None = None,
+    promises: Promises | None = None,
+    deployment: Deployment | None = None,
 ) -> None:
     """Answers experiments and probes until the input ends. `handlers["client"]` returns "pass" for a good run."""
     build = identify_build(version)
@@ -213,7 +219,8 @@ def serve_handlers(
     def answer_invocation(message: Json) -> Json:
         true_tests = frozenset(message["true_tests"]) if "true_tests" in message else None
         stubs, mode = message.get("stubs", {}), message.get("mode", "whole-run")
-        invocation = Invocation(handlers, Counter(), frozenset(message["faults"]), stubs, mode, promises, true_tests)
+        faults = frozenset(message["faults"])
+        invocation = Invocation(handlers, Counter(), faults, stubs, mode, promises, true_tests, deployment)
         request = message["callee"]["input"] if "callee" in message else json.dumps(["client", message["request"]])
         root, reason = run_invocation(invocation, request)
         encoder = Encoder()
@@ -221,6 +228,8 @@ def serve_handlers(
         return {"outcome": "pass" if root.result == "pass" else "fail", "reason": reason, **build, "spans": spans}
 
     declarations: Json = {"probes": True}
+    if deployment is not None:
+        declarations["fault_kinds"] = deployment.list_fault_kinds()
     if promises is not None:
         state, check = list(promises.state), list(promises.checked_state)
         declarations["promises"] = {"equal_inputs": True, "fixed_timing": True, "state": state, "check": check}

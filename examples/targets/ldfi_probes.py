@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
-from ldfi_target import Encoder, Span, identify_build, write_answer
+from ldfi_target import Deployment, Encoder, Span, compute_effects, identify_build, write_answer
 
 LATENCY_MS = 1
 CLIENT = ""
@@ -68,7 +68,10 @@ Handler = Callable[[Context], str]
 class Run:
     """One experiment, or one invocation of a probe: the network and the shared counters."""
 
-    def __init__(self, handlers: dict[str, Handler], message: dict[str, Any]) -> None:
+    def __init__(
+        self, handlers: dict[str, Handler], message: dict[str, Any], deployment: Deployment | None = None
+    ) -> None:
+        self._deployment = deployment
         self.counters: Counter[str] = Counter()
         self.true_tests: list[str] | None = message.get("true_tests")
         self._handlers = handlers
@@ -83,24 +86,30 @@ class Run:
         arrival_ms = attempt.start_ms + LATENCY_MS
         attempt.set_result("timeout", attempt.start_ms + attempt.fields["timeout_ms"])
         stub = self._stubs.get(path, self._stubs.get(path.rpartition("@")[0]))
-        if f"drop-request:{path}" in self._faults or (stub and stub["action"] == "drop"):
+        if self._deployment:
+            attempt.fields |= self._deployment.get_span_fields(attempt.fields["instance"])
+        effects = compute_effects(self._faults, attempt, path)
+        if effects.drops_request or (stub and stub["action"] == "drop"):
             return
         if stub:
             result, sent_ms = stub.get("result", "unavailable"), arrival_ms + stub["delay_ms"]
-        elif f"crash:{attempt.fields['instance']}" in self._faults:
-            result, sent_ms = "unavailable", arrival_ms
+        elif effects.injected_result:
+            result, sent_ms = effects.injected_result, arrival_ms
         else:
             handler = attempt.add_child("internal", "handler", arrival_ms)
             self.invoke_handler(attempt.fields["input"], handler, f"{path}/")
-            result, sent_ms = handler.result, handler.end_ms
-        if f"drop-response:{path}" not in self._faults and sent_ms + LATENCY_MS <= attempt.end_ms:
+            result, sent_ms = handler.result, handler.end_ms + effects.handler_delay_ms
+        if not effects.drops_response and sent_ms + LATENCY_MS <= attempt.end_ms:
             attempt.set_result(result, sent_ms + LATENCY_MS)
 
 
-def trace_run(handlers: dict[str, Handler], message: dict[str, Any], version: str) -> dict[str, Any]:
+def trace_run(
+    handlers: dict[str, Handler], message: dict[str, Any], version: str, deployment: Deployment | None = None
+) -> dict[str, Any]:
     """Returns the evidence of an experiment or of an invocation, which is `message`."""
     endpoint = message["callee"]["input"] if "callee" in message else CLIENT
-    root = Run(handlers, message).invoke_handler(endpoint, Span("internal", "handler" if endpoint else "run", 0), "")
+    run = Run(handlers, message, deployment)
+    root = run.invoke_handler(endpoint, Span("internal", "handler" if endpoint else "run", 0), "")
     encoder = Encoder()
     evidence = {
         "version": version,
@@ -111,7 +120,9 @@ def trace_run(handlers: dict[str, Handler], message: dict[str, Any], version: st
     return evidence if endpoint else {**evidence, "outcome": "pass" if root.result == "pass" else "fail"}
 
 
-def serve_handlers(handlers: dict[str, Handler], version: str, offers_probes: bool) -> None:
+def serve_handlers(
+    handlers: dict[str, Handler], version: str, offers_probes: bool, deployment: Deployment | None = None
+) -> None:
     """Answers experiments and probes until the input ends. `handlers` has an entry for each `input` and for CLIENT."""
     build = identify_build(version)
     for line in sys.stdin:
@@ -119,7 +130,9 @@ def serve_handlers(handlers: dict[str, Handler], version: str, offers_probes: bo
         answer: dict[str, Any]
         if "sessions" in message:
             # A structured target gets one invocation in each session.
-            answer = {"traces": [trace_run(handlers, session[0], version) for session in message["sessions"]]}
+            answer = {"traces": [trace_run(handlers, session[0], version, deployment) for session in message["sessions"]]}
         else:
-            answer = {**trace_run(handlers, message, version), "structured_probes": offers_probes}
+            answer = {**trace_run(handlers, message, version, deployment), "structured_probes": offers_probes}
+        if deployment:
+            answer["fault_kinds"] = deployment.list_fault_kinds()
         write_answer({"id": message["id"], **build, **answer})

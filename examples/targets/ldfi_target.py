@@ -6,7 +6,7 @@ import importlib.util
 import json
 import sys
 import sysconfig
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -28,6 +28,54 @@ class Experiment:
     seed: int
     request: dict[str, str]
     faults: frozenset[str]
+
+
+@dataclass(frozen=True)
+class Deployment:
+    """The zone and host of each instance that has one, and how late a response is under `service-delay`."""
+
+    zones: dict[str, str] = field(default_factory=dict)
+    hosts: dict[str, str] = field(default_factory=dict)
+    service_delay_ms: int = 10_000
+
+    def list_fault_kinds(self) -> list[str]:
+        """Returns the `fault_kinds` of an answer."""
+        outages = [kind for kind, names in (("zone-outage", self.zones), ("host-outage", self.hosts)) if names]
+        return ["hang", "error", "service-error", "service-delay", *outages]
+
+    def get_span_fields(self, instance: str) -> dict[str, Any]:
+        """Returns the further fields of an `rpc` span."""
+        zone, host = self.zones.get(instance), self.hosts.get(instance)
+        return {"zone": zone, "host": host, "service_delay_ms": self.service_delay_ms}
+
+
+@dataclass(frozen=True)
+class AttemptEffects:
+    """What faults do to one attempt. With an `injected_result`, no handler runs."""
+
+    drops_request: bool
+    injected_result: str | None
+    handler_delay_ms: int
+    drops_response: bool
+
+
+def compute_effects(faults: Container[str], attempt: "Span", path: str) -> AttemptEffects:
+    """Returns the effects of `faults` on the `rpc` span `attempt`."""
+    instance, zone, host = (attempt.fields.get(key) or "" for key in ("instance", "zone", "host"))
+    service = instance.rpartition(".")[0]
+
+    def has_fault(*fault_ids: str) -> bool:
+        return any(fault_id in faults for fault_id in fault_ids)
+
+    injected_result = "error" if has_fault(f"error:{path}", f"service-error:{service}") else None
+    if has_fault(f"crash:{instance}", f"outage:{service}", f"zone-outage:{zone}", f"host-outage:{host}"):
+        injected_result = "unavailable"
+    return AttemptEffects(
+        drops_request=has_fault(f"drop-request:{path}", f"hang:{instance}"),
+        injected_result=injected_result,
+        handler_delay_ms=attempt.fields.get("service_delay_ms", 0) if has_fault(f"service-delay:{service}") else 0,
+        drops_response=has_fault(f"drop-response:{path}"),
+    )
 
 
 class Span:

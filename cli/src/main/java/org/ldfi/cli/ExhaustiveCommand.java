@@ -9,6 +9,7 @@ import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.model.RunJudge;
+import org.ldfi.model.TargetException;
 import org.ldfi.oracle.ExhaustiveSearch;
 import org.ldfi.report.text.Formats;
 import org.ldfi.report.text.GapText;
@@ -37,7 +38,7 @@ final class ExhaustiveCommand extends Subcommand {
     private CampaignOptions campaignOptions;
 
     @Override
-    public Integer call() {
+    public Integer call() throws TargetException {
         TargetSpec spec = targetOptions.readSpec();
         try (TargetFactory factory = targetOptions.createFactory(spec)) {
             int threadCount = campaignOptions.getWorkerCount(factory);
@@ -49,6 +50,13 @@ final class ExhaustiveCommand extends Subcommand {
                         + "; --seed selects another.");
             } else if (options.seeds().size() > 1) {
                 throw new InputException("exhaustive prints the sets of one --seed, but got " + options.seeds());
+            }
+            if (spec instanceof TargetSpec.Command
+                    && !spec.getOfferedKinds()
+                            .kinds()
+                            .containsAll(options.filter().kinds())) {
+                // This run shows whether the command declares the further kinds.
+                CampaignSize.measureSize(factory, options);
             }
             ExhaustiveSearch search = new ExhaustiveSearch(
                     factory::openTarget,

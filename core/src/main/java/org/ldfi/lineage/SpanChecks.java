@@ -3,6 +3,7 @@ package org.ldfi.lineage;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Destination;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultEffect;
@@ -51,10 +52,11 @@ final class SpanChecks {
         return node.scope.hasFault(FaultKind.DROP_REQUEST) || hasNonPathEffect(FaultEffect.REQUEST_LOST, node, rpc);
     }
 
-    /** Returns the answer that a fault gives instead of the handler, or null. Only evidence without structure has statuses. */
+    /** Returns the answer that a fault gives instead of the handler, or null. Only a plain span without the fields of version 2 has a status. */
     private @Nullable String findInjectedResult(SpanNode node, SpanKind.Rpc rpc) {
         String status = node.scope.findInjectedStatus();
-        return (status != null && isStructured) || hasNonPathEffect(FaultEffect.ERROR_RESPONSE, node, rpc)
+        boolean hasStatuses = !isStructured && rpc.destination().equals(Destination.NONE);
+        return (status != null && !hasStatuses) || hasNonPathEffect(FaultEffect.ERROR_RESPONSE, node, rpc)
                 ? Results.ERROR
                 : status;
     }

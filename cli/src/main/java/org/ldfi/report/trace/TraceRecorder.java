@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.Probe;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
@@ -49,6 +50,11 @@ public final class TraceRecorder {
             public Evidence runExploratory(Experiment experiment) throws TargetException {
                 isFresh = false;
                 return target.runExploratory(experiment);
+            }
+
+            @Override
+            public void checkFaultKinds(List<FaultKind> kinds) {
+                target.checkFaultKinds(kinds);
             }
 
             @Override

@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.Invocation;
 import org.ldfi.model.Probe;
 import org.ldfi.model.Target;
@@ -46,6 +47,11 @@ final class ControlSession implements Target {
     @Override
     public Evidence runTentative(Experiment experiment) throws TargetException {
         return target.runTentative(experiment);
+    }
+
+    @Override
+    public void checkFaultKinds(List<FaultKind> kinds) {
+        target.checkFaultKinds(kinds);
     }
 
     @Override

@@ -12,6 +12,7 @@ import org.ldfi.model.Evidence;
  * @param traces for a probe, the evidence of each traced invocation
  * @param sourceDigest what identifies the target's code beside its version, if it reports that
  * @param readFiles files that the target has read, and that its version does not cover
+ * @param faultKinds the labels of the further kinds of fault that the target injects
  */
 public record Answer(
         long id,
@@ -19,8 +20,9 @@ public record Answer(
         boolean offersProbes,
         List<Evidence> traces,
         @Nullable String sourceDigest,
-        List<String> readFiles) {
+        List<String> readFiles,
+        List<String> faultKinds) {
     public Answer(long id, Evidence evidence) {
-        this(id, evidence, false, List.of(), null, List.of());
+        this(id, evidence, false, List.of(), null, List.of(), List.of());
     }
 }

@@ -78,6 +78,7 @@ public final class EvidenceReader {
         String version = null;
         String sourceDigest = null;
         List<String> readFiles = List.of();
+        List<String> faultKinds = List.of();
         String nondeterminism = null;
         boolean structured = false;
         boolean attributesTraced = false;
@@ -90,6 +91,7 @@ public final class EvidenceReader {
                 case "version" -> version = readString(json, field);
                 case "source_digest" -> sourceDigest = readString(json, field);
                 case "read_files" -> readFiles = readStrings(json, field);
+                case "fault_kinds" -> faultKinds = readStrings(json, field);
                 case "nondeterminism" -> nondeterminism = readString(json, field);
                 case "structured" -> structured = readBoolean(json, field);
                 case "attributes_traced" -> attributesTraced = readBoolean(json, field);
@@ -111,7 +113,8 @@ public final class EvidenceReader {
                 structured ? offersStructuredProbes : offersProbes,
                 traces,
                 sourceDigest,
-                readFiles);
+                readFiles,
+                faultKinds);
     }
 
     private static Promises readPromises(JsonParser json) throws MalformedAnswerException {

@@ -18,7 +18,10 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.InputException;
+import org.ldfi.model.OfferedKinds;
 import org.ldfi.model.Probe;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
@@ -48,6 +51,7 @@ public final class ExternalTarget implements Target {
     private long lastId;
     private int startGeneration;
     private boolean offersProbes;
+    private List<String> declaredKinds = List.of();
     /** Whether an exit now cannot be the effect of a fault. */
     private volatile boolean isFirstRunWithoutFaults;
 
@@ -64,7 +68,19 @@ public final class ExternalTarget implements Target {
         isFirstRunWithoutFaults = lastId == 0 && experiment.faults().size() == 0;
         Answer answer = awaitAnswer(id -> EvidenceWriter.encodeExperiment(id, experiment));
         offersProbes = answer.offersProbes();
+        declaredKinds = answer.faultKinds();
+        checkFaultKinds(experiment.faults().faults().stream().map(Fault::kind).toList());
         return answer.evidence();
+    }
+
+    @Override
+    public void checkFaultKinds(List<FaultKind> kinds) {
+        for (FaultKind kind : kinds) {
+            if (OfferedKinds.COMMAND.declarable().contains(kind) && !declaredKinds.contains(kind.getLabel())) {
+                throw new InputException("command '" + command.text() + "' cannot inject '" + kind.getLabel()
+                        + "' faults: its answer does not list them in 'fault_kinds'");
+            }
+        }
     }
 
     @Override

@@ -9,6 +9,7 @@ import static org.ldfi.targets.external.JsonValues.readStrings;
 import static org.ldfi.targets.external.JsonValues.requireField;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -48,6 +49,9 @@ final class SpanReader {
     private @Nullable List<String> successes;
     private @Nullable Integer minSuccess;
     private @Nullable String failureResult;
+    private @Nullable Integer maxConcurrentCalls;
+    private @Nullable String measure;
+    private @Nullable List<String> services;
 
     private SpanReader() {}
 
@@ -95,6 +99,9 @@ final class SpanReader {
             case "branches" -> branches = readBranches(json);
             case "successes" -> successes = readStrings(json, field);
             case "min_success" -> minSuccess = readInt(json, field);
+            case "max_concurrent_calls" -> maxConcurrentCalls = readInt(json, field);
+            case "measure" -> measure = readIfString(json);
+            case "services" -> services = readStrings(json, field);
             case "failure_result" -> failureResult = readString(json, field);
             default -> json.skipChildren();
         }
@@ -173,7 +180,22 @@ final class SpanReader {
                 new SpanKind.CounterTest(requireField(key, "key"), requireField(atLeast, "at_least"), isFinal);
             case "attribute_test" ->
                 new SpanKind.AttributeTest(requireField(key, "key"), requireField(values, "values"));
+            case "bulkhead" ->
+                new SpanKind.Bulkhead(
+                        requireField(key, "key"), requireField(maxConcurrentCalls, "max_concurrent_calls"));
+            case "run_test" ->
+                new SpanKind.RunTest(
+                        parseMeasure(requireField(measure, "measure")),
+                        requireField(services, "services"),
+                        requireField(atLeast, "at_least"));
             default -> throw new MalformedAnswerException("unknown span kind '" + kind + "'");
         };
+    }
+
+    private static SpanKind.RunTest.Measure parseMeasure(String label) throws MalformedAnswerException {
+        return Arrays.stream(SpanKind.RunTest.Measure.values())
+                .filter(each -> each.getLabel().equals(label))
+                .findFirst()
+                .orElseThrow(() -> new MalformedAnswerException("unknown measure '" + label + "'"));
     }
 }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.model.Destination;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Span;
@@ -156,12 +157,26 @@ class EvidenceJsonTest {
     }
 
     private static SpanKind generateKind(Random random) {
-        return switch (random.nextInt(6)) {
+        return switch (random.nextInt(9)) {
             case 0 -> new SpanKind.Internal(pickOptional(random), random.nextBoolean());
             case 1 -> new SpanKind.Rpc(pickString(random), random.nextInt(99), random.nextInt(9), pickOptional(random));
             case 2 -> new SpanKind.Deadline(random.nextInt(99));
             case 3 -> new SpanKind.CounterAdd(pickString(random));
             case 4 -> new SpanKind.CounterTest(pickString(random), random.nextInt(9), random.nextBoolean());
+            case 5 -> new SpanKind.Bulkhead(pickString(random), random.nextInt(9));
+            case 6 ->
+                new SpanKind.RunTest(
+                        SpanKind.RunTest.Measure.values()[random.nextInt(3)],
+                        STRINGS.subList(0, random.nextInt(4)),
+                        random.nextInt(9));
+            case 7 ->
+                new SpanKind.Rpc(
+                        pickString(random),
+                        9,
+                        1,
+                        null,
+                        null,
+                        new Destination(pickOptional(random), pickOptional(random), random.nextInt(1, 99)));
             default -> new SpanKind.AttributeTest(pickString(random), STRINGS.subList(0, random.nextInt(4)));
         };
     }
