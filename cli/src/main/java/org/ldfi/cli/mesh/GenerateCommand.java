@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.Subcommand;
 import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.generator.CompanyGenerator;
 import org.ldfi.mesh.generator.CounterMeshGenerator;
 import org.ldfi.mesh.generator.HostileMeshGenerator;
 import org.ldfi.mesh.generator.MeshPattern;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Option;
 @Command(name = "generate", description = "Print a random mesh file with resilience patterns and planted defects.")
 final class GenerateCommand extends Subcommand {
     private static final String NO_PATTERN = "none";
+    private static final int REQUESTS_PER_FLOW = 2_000;
 
     @Option(names = "--seed", paramLabel = "S", description = "Equal options give an equal mesh. Default: 1.")
     private long seed = 1;
@@ -44,8 +46,17 @@ final class GenerateCommand extends Subcommand {
             description = "The approximate number of injection points of the first request. Default: 5000.")
     private int pointCount = 5_000;
 
-    @Option(names = "--request-count", paramLabel = "N", description = "The number of sampled requests. Default: 2000.")
-    private int requestCount = 2_000;
+    @Option(
+            names = "--request-count",
+            paramLabel = "N",
+            description = "The number of sampled requests. Default: 2000 for each flow, up to 100000.")
+    private @Nullable Integer requestCount;
+
+    @Option(
+            names = "--flows",
+            paramLabel = "N",
+            description = "Print a mesh of version 2 with N flows, three zones, owners and scopes.")
+    private @Nullable Integer flowCount;
 
     @Option(
             names = "--defects",
@@ -84,6 +95,10 @@ final class GenerateCommand extends Subcommand {
         if (isCounterHeavy && isHostile) {
             throw new InputException("--counters and --hostile select different generators; give only one");
         }
+        if (flowCount != null) {
+            getOut().print(formatCompany(flowCount));
+            return ExitCode.OK;
+        }
         getOut().print(isCounterHeavy || isHostile ? MeshFile.formatYaml(generateSmallMesh()) : formatRealisticMesh());
         return ExitCode.OK;
     }
@@ -92,8 +107,27 @@ final class GenerateCommand extends Subcommand {
         return isHostile ? HostileMeshGenerator.generateMesh(seed, hasRaces) : CounterMeshGenerator.generateMesh(seed);
     }
 
+    private RealisticMeshOptions createOptions(int flows) {
+        int defaultRequestCount =
+                (int) Math.min(RealisticMeshOptions.MAX_REQUEST_COUNT, REQUESTS_PER_FLOW * Math.max(1L, flows));
+        return shape.createOptions(
+                serviceCount, pointCount, requestCount == null ? defaultRequestCount : requestCount, defectCount);
+    }
+
+    private String formatCompany(int flows) {
+        if (isCounterHeavy
+                || isHostile
+                || isFragile
+                || patternLabels != null
+                || shape != RealisticMeshOptions.Shape.BALANCED) {
+            throw new InputException(
+                    "--flows goes only with --seed, --services, --points, --request-count and --defects");
+        }
+        return MeshFile.formatYaml(CompanyGenerator.generateDocument(seed, flows, createOptions(flows)));
+    }
+
     private String formatRealisticMesh() {
-        RealisticMeshOptions options = shape.createOptions(serviceCount, pointCount, requestCount, defectCount)
+        RealisticMeshOptions options = createOptions(1)
                 .withPatterns(patternLabels == null ? null : parsePatterns(patternLabels))
                 .withFragility(isFragile);
         RealisticMeshGenerator.GeneratedMesh generated = RealisticMeshGenerator.generateWithPatterns(seed, options);

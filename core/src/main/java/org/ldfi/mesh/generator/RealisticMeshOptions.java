@@ -26,6 +26,7 @@ public record RealisticMeshOptions(
         @Nullable Set<MeshPattern> patterns,
         boolean isFragile) {
     public static final int MAX_DEFECT_COUNT = 7;
+    public static final int MAX_REQUEST_COUNT = 100_000;
     private static final int MIN_SERVICES_BEYOND_DEPTH = 20;
     private static final int MIN_POINTS_PER_SERVICE = 5;
 
@@ -33,7 +34,7 @@ public record RealisticMeshOptions(
         checkRange("the depth", depth, 3, 50);
         checkRange("the service count", serviceCount, depth + MIN_SERVICES_BEYOND_DEPTH, 5_000);
         checkRange("the point count", pointCount, MIN_POINTS_PER_SERVICE * serviceCount, 200_000);
-        checkRange("the request count", requestCount, 1, 100_000);
+        checkRange("the request count", requestCount, 1, MAX_REQUEST_COUNT);
         checkRange("the maximum fan-out", maxFanOut, 4, 1_000);
         checkRange("the hot percentage", hotPercent, 0, 100);
         checkRange("the defect count", defectCount, 0, MAX_DEFECT_COUNT);
