@@ -55,7 +55,7 @@ public final class InterruptedRuns {
                 err.println("The last run in " + writer.getDirectory().getPath()
                         + " was interrupted; these are the results that it saved.");
                 ResultExporter.exportResult(client, endCampaign(client, campaign.getCampaignId()), writer);
-                writer.recordRun(new UnfinishedRun(ResultLocation.RESULT_FILE));
+                writer.recordRun(ResultLocation.RESULT_FILE);
             }
         }
     }

@@ -23,7 +23,6 @@ import org.ldfi.model.InputException;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignDirectoryWriter;
 import org.ldfi.report.store.StopReason;
-import org.ldfi.report.store.UnfinishedRun;
 import org.ldfi.report.store.UnfinishedRun.ResultLocation;
 import org.ldfi.report.text.Formats;
 import org.ldfi.solver.SolverCodec;
@@ -136,7 +135,7 @@ final class RunCommand extends Subcommand {
                         getErr());
                 try (notice) {
                     pin.ifPresent(build -> build.writePin(stateDirectory));
-                    writer.recordRun(new UnfinishedRun(ResultLocation.EMBEDDED_LOG));
+                    writer.recordRun(ResultLocation.EMBEDDED_LOG);
                     try (EmbeddedCluster cluster =
                             EmbeddedCluster.open(stateDirectory, workerCount, pinnedTarget -> targets)) {
                         exportFromEmbedded(
@@ -235,7 +234,7 @@ final class RunCommand extends Subcommand {
         cluster.checkResumable(definition, "--output");
         long campaignId = submitCampaign(client, definition, writer);
         if (!hasCompleteResult(writer.getDirectory())) {
-            writer.recordRun(new UnfinishedRun(ResultLocation.CLUSTER_LOG));
+            writer.recordRun(ResultLocation.CLUSTER_LOG);
         }
         Consumer<CampaignStatus> recorder = outageResult::recordStatus;
         InterruptNotice notice = new InterruptNotice(

@@ -26,9 +26,11 @@ import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignDirectoryWriter;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.UnfinishedRun;
+import org.ldfi.report.store.VersionedJson;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
+import tools.jackson.databind.JsonNode;
 
 class InterruptedRunsTest {
     @TempDir
@@ -53,7 +55,7 @@ class InterruptedRunsTest {
         CampaignDirectory directory = CampaignDirectory.open(output);
         try (CampaignDirectoryWriter writer = CampaignDirectoryWriter.open(output, directory.readManifest())) {
             writer.replaceResult(earlier);
-            writer.recordRun(new UnfinishedRun(UnfinishedRun.ResultLocation.EMBEDDED_LOG));
+            writer.recordRun(UnfinishedRun.ResultLocation.EMBEDDED_LOG);
         }
 
         runLdfi("report", output).assertExitCode(ExitCode.FINDINGS);
@@ -96,6 +98,25 @@ class InterruptedRunsTest {
         for (String name : List.of("summary.md", "junit.xml", "report.html")) {
             assertThat(output.resolve(name)).content().contains("Unconfirmed failure");
         }
+    }
+
+    @Test
+    void reportOfAnInterruptedRunAppliesItsAcceptedFindings(@TempDir Path inputs) throws IOException {
+        List<String> entries = runCampaign(10_000).findings().stream()
+                .map(finding -> "{id: '" + finding.id() + "', reason: Known., owner: shop, expires: 2999-01-01}")
+                .toList();
+        Path accepted = Files.writeString(inputs.resolve("accepted.yaml"), "{version: 1, accepted: " + entries + "}");
+        runLdfi("report", output, "--accepted", accepted).assertExitCode(ExitCode.OK);
+        Path acceptances = output.resolve(CampaignDirectory.ACCEPTANCES_FILE);
+        try (CampaignDirectoryWriter writer = CampaignDirectoryWriter.open(
+                output, CampaignDirectory.open(output).readManifest())) {
+            writer.attachDocument(
+                    CampaignDirectory.ACCEPTANCES_FILE, VersionedJson.readDocument(acceptances, JsonNode.class));
+            writer.recordRun(UnfinishedRun.ResultLocation.EMBEDDED_LOG);
+        }
+        Files.delete(acceptances);
+
+        runLdfi("report", output).assertExitCode(ExitCode.OK);
     }
 
     private CampaignResult runCampaign(int maxExperiments) {

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.InterruptedRuns;
 import org.ldfi.cli.Subcommand;
 import org.ldfi.model.InputException;
 import org.ldfi.report.PinnedAcceptances;
@@ -69,7 +70,8 @@ public final class AcceptCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        PartFinder.listDirectories(path, id).forEach(partPath -> acceptFindings(CampaignDirectory.open(partPath)));
+        PartFinder.listDirectories(path, id)
+                .forEach(partPath -> acceptFindings(InterruptedRuns.openDirectory(partPath, getErr())));
         return ExitCode.OK;
     }
 

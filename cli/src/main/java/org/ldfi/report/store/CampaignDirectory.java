@@ -8,13 +8,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.files.DirectoryLock;
 import org.ldfi.model.InputException;
+import org.ldfi.model.ScopeLimit;
 import org.ldfi.solver.diagram.FailingSetDiagram;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Reads a campaign's output directory. Every method throws {@link InputException} for a missing, damaged or newer
@@ -42,6 +45,11 @@ public final class CampaignDirectory {
     /** The files that state an answer. They are removed first and in this order, so that none outlives its sources. */
     static final List<String> ANSWER_FILES = Stream.concat(REPORT_FILES.stream(), Stream.of(RESULT_FILE, SET_LIST_FILE))
             .toList();
+
+    private static final ScopeLimit CHECKSUM_LIMIT = new ScopeLimit(
+            "no-checksum",
+            "",
+            "damage to the stored times, notices and set counts, since releases before 0.4.0 wrote no checksum");
 
     private final Path path;
     /** The file is written once, and can hold megabytes. */
@@ -102,12 +110,23 @@ public final class CampaignDirectory {
 
     public CampaignResult readResult() {
         checkHasResult();
-        return VersionedJson.readDocument(path.resolve(RESULT_FILE), CampaignResult.class, result -> {
+        AtomicBoolean lacksChecksum = new AtomicBoolean();
+        CampaignResult stored = VersionedJson.readDocument(path.resolve(RESULT_FILE), CampaignResult.class, result -> {
+            lacksChecksum.set(true);
             if (!result.equals(crossCheckedResult)) {
                 new ResultCrossCheck(this, result).verifyResult();
                 crossCheckedResult = result;
             }
         });
+        return lacksChecksum.get() && !stored.limits().contains(CHECKSUM_LIMIT)
+                ? addLimit(stored, CHECKSUM_LIMIT)
+                : stored;
+    }
+
+    private static CampaignResult addLimit(CampaignResult result, ScopeLimit limit) {
+        ObjectNode tree = StoreJson.MAPPER.valueToTree(result);
+        tree.withArrayProperty("limits").add(StoreJson.MAPPER.<ObjectNode>valueToTree(limit));
+        return StoreJson.MAPPER.treeToValue(tree, CampaignResult.class);
     }
 
     /** Returns the finding with {@code id}, or the only one whose id starts with it. */

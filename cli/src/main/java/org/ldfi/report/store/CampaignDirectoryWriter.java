@@ -7,8 +7,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -89,23 +91,22 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
         attachedDocuments.put(name, document);
     }
 
-    /**
-     * Stores {@code run}, and removes the reports that it outdates. It also stores the attached documents, for a
-     * result that another command takes from the log.
-     */
-    public void recordRun(UnfinishedRun run) {
-        VersionedJson.writeDocument(path.resolve(UnfinishedRun.FILE_NAME), run);
+    /** Stores an {@link UnfinishedRun} with the attached documents, and removes the reports that it outdates. */
+    public void recordRun(UnfinishedRun.ResultLocation resultLocation) {
+        Map<String, JsonNode> documents = new LinkedHashMap<>();
+        attachedDocuments.forEach((name, document) -> documents.put(name, StoreJson.MAPPER.valueToTree(document)));
+        VersionedJson.writeDocument(
+                path.resolve(UnfinishedRun.FILE_NAME), new UnfinishedRun(resultLocation, documents));
         deleteFiles(CampaignDirectory.REPORT_FILES);
-        attachedDocuments.forEach((name, document) -> VersionedJson.writeDocument(path.resolve(name), document));
     }
 
     /** Attaches the documents that {@link #recordRun} has stored. */
     public void attachStoredDocuments() {
-        for (String name : List.of(CampaignDirectory.ACCEPTANCES_FILE, CampaignDirectory.COMPARISON_FILE)) {
-            if (Files.exists(path.resolve(name))) {
-                attachDocument(name, VersionedJson.readDocument(path.resolve(name), JsonNode.class));
-            }
-        }
+        Map<String, JsonNode> documents =
+                getDirectory().findUnfinishedRun().map(UnfinishedRun::documents).orElse(Map.of());
+        Stream.of(CampaignDirectory.ACCEPTANCES_FILE, CampaignDirectory.COMPARISON_FILE)
+                .filter(documents::containsKey)
+                .forEach(name -> attachDocument(name, Objects.requireNonNull(documents.get(name))));
     }
 
     /**

@@ -1,5 +1,6 @@
 package org.ldfi.cli.report;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -34,6 +35,12 @@ class ReportKnownIssuesTest {
         Files.writeString(result, Files.readString(result).replace("\"duration_ms\": 727", "\"duration_ms\": 627"));
 
         CommandResult.runLdfi("report", output).assertRefused("damaged");
+    }
+
+    @Test
+    void verdictOfAnEarlierFormatStatesThatItHasNoChecksum() throws IOException {
+        assertThat(CommandResult.runLdfi("report", copyEarlierOutput()).out())
+                .containsIgnoringWhitespaces("wrote no checksum");
     }
 
     @Test

@@ -21,11 +21,22 @@ final class ScopeLimits {
     /** Adds the limits that follow from the services file and from the {@code runs} without faults. */
     void addBaseline(List<Observation> runs, boolean hasProxiedCheck) {
         addEntryLimit(runs);
+        addOpaqueLimits(runs);
         if (file.commands().start() != null
                 || file.services().stream().anyMatch(service -> service.isOpaque() && !file.canRestart(service))) {
             addLimit(
                     "server-state",
                     "state that database servers or containers keep across restarts, and their use by other campaigns");
+        }
+        if (file.hasTcpService()) {
+            addLimit(
+                    "background-messages",
+                    "pings, session settings and messages that resemble a poll, if only some runs send them to a TCP service");
+        }
+        if (file.expectation().command() != null) {
+            addLimit(
+                    "state-changes",
+                    "whether a later change of state is progress or a defect: only expect.command decides that");
         }
         if (hasProxiedCheck) {
             addLimit(
@@ -37,6 +48,7 @@ final class ScopeLimits {
     /** Adds the limits of the {@code runs} by which {@code faults} have passed. */
     synchronized void addPass(FaultSet faults, List<Observation> runs) {
         addEntryLimit(runs);
+        addOpaqueLimits(runs);
         int passCount = Math.min(runs.size(), Math.max(file.repeatCount(), RepeatPolicy.DETECTION_PASS_COUNT));
         if (passCount < minPassCount) {
             minPassCount = passCount;
@@ -65,6 +77,19 @@ final class ScopeLimits {
                     "entry-crash",
                     "crashes of " + instance + " for the services that call it, since it also receives the request");
         }
+    }
+
+    private void addOpaqueLimits(List<Observation> runs) {
+        runs.stream()
+                .flatMap(Observation::streamCalls)
+                .filter(call -> call.message() != null && call.message().isOpaque())
+                .map(Call::getService)
+                .distinct()
+                .forEach(service -> gaps.addLimit(new ScopeLimit(
+                        "opaque-messages",
+                        service,
+                        "separate faults for messages of " + service
+                                + " that directly follow each other, since it uses TLS or an unknown protocol")));
     }
 
     private void addLimit(String kind, String message) {

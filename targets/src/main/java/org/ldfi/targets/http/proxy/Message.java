@@ -48,6 +48,11 @@ public record Message(
 
     static final Message OPAQUE_COMMAND = new Message("", "", 0, List.of(), ByteString.EMPTY, List.of(), false, 0);
 
+    /** Returns whether this stands for bytes of TLS or of an unknown protocol. */
+    public boolean isOpaque() {
+        return equals(OPAQUE_COMMAND);
+    }
+
     /**
      * Returns what stands for a message without a trace id. Its words are the body, and its values the headers; they tell racing ones apart.
      *
