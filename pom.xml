@@ -19,6 +19,8 @@
 
   <modules>
     <module>core</module>
+    <module>api</module>
+    <module>junit</module>
     <module>targets</module>
     <module>cluster</module>
     <module>cli</module>
@@ -30,6 +32,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <jackson.version>3.3.0</jackson.version>
     <grpc.version>1.85.1</grpc.version>
+    <junit.version>5.14.5</junit.version>
     <ratis.version>3.3.0</ratis.version>
     <slf4j.version>2.0.20</slf4j.version>
   </properties>
@@ -54,11 +57,13 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <version>${slf4j.version}</version>
+      <!-- A project that uses the libraries chooses its own logger. -->
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
-      <version>5.14.5</version>
+      <version>${junit.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -223,6 +228,40 @@
   </build>
 
   <profiles>
+    <!-- Adds the sources and the Javadoc, for projects that use the libraries. -->
+    <profile>
+      <id>library</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+            <version>3.3.1</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar-no-fork</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <version>3.11.2</version>
+            <configuration>
+              <subpackages>org.ldfi.api:org.ldfi.junit:org.ldfi.simulation:org.ldfi.model</subpackages>
+              <doclint>all,-missing</doclint>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Error Prone and NullAway on the main source. The separate directory keeps plain compiles incremental. -->
     <profile>
       <id>lint</id>

@@ -10,9 +10,14 @@
   </parent>
 
   <artifactId>ldfi-cluster</artifactId>
-  <description>Raft coordinators, workers and the embedded cluster</description>
+  <description>Raft coordinators and workers</description>
 
   <dependencies>
+    <dependency>
+      <groupId>org.ldfi</groupId>
+      <artifactId>ldfi-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>org.ldfi</groupId>
       <artifactId>ldfi-targets</artifactId>

@@ -19,8 +19,8 @@ class ArchitectureTest {
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .withImportOption(location -> !location.contains("-tests.jar"))
             .importPackages("org.ldfi");
-    private static final String[] ALL_LAYERS =
-            toPackages("model mesh oracle lineage solver campaign files meshfile targets cluster report importer cli");
+    private static final String[] ALL_LAYERS = toPackages(
+            "model mesh oracle lineage solver campaign files meshfile targets cluster api report importer cli");
     private static final String[] PURE_LAYERS = toPackages("model mesh oracle lineage solver campaign");
 
     /** A layer may use the layers that it names and, through them, the layers that those use. */
@@ -36,6 +36,7 @@ class ArchitectureTest {
         "meshfile, model mesh",
         "targets, model lineage mesh meshfile files",
         "cluster, model lineage solver campaign mesh meshfile files targets",
+        "api, model lineage solver campaign files cluster",
         "report, model lineage solver campaign files",
         "importer, model meshfile report",
     })

@@ -1,0 +1,108 @@
+package org.ldfi.junit;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
+import org.ldfi.api.LocalCampaign;
+import org.ldfi.api.LocalResult;
+import org.ldfi.model.Cause;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Request;
+import org.ldfi.simulation.SimulationTarget;
+import org.ldfi.solver.Finding;
+
+/** Turns the campaign or the replay that {@code settings} describe into the outcome of a test. */
+record SimulationCheck(LdfiTest settings, SimulationTarget target) {
+    void assertNoFailure() {
+        // The search would report a wrong definition only after several attempts, and without its stack trace.
+        replayFaults(FaultSet.parse(Stream.of(settings.replay().split("[,\\s]+"))
+                .filter(id -> !id.isEmpty())
+                .toList()));
+        if (!settings.replay().isBlank()) {
+            Assumptions.abort("[" + settings.replay() + "] passes; remove 'replay' to search all fault sets");
+        }
+        LocalResult result = new LocalCampaign(() -> target)
+                .setMaxFaults(settings.maxFaults())
+                .setSeeds(Arrays.stream(settings.seeds()).boxed().toList())
+                .setRequests(parseRequests())
+                .setFilter(new FaultFilter(FaultKind.DEFAULTS, List.of(), List.of(settings.exclude())))
+                .setMaxDuration(Duration.ofSeconds(settings.maxDurationSeconds()))
+                .run();
+        if (result.verdict() != LocalResult.Verdict.NO_BUG) {
+            throw new AssertionError(describeResult(result));
+        }
+    }
+
+    private void replayFaults(FaultSet faults) {
+        for (long seed : settings.seeds()) {
+            for (Request request : parseRequests()) {
+                Experiment experiment = new Experiment(seed, request, faults);
+                SimulationTarget.Replay replay = target.replayExperiment(experiment);
+                if (!Boolean.TRUE.equals(replay.evidence().passed())) {
+                    AssertionError error =
+                            new AssertionError("the run with the faults [" + faults + "]" + describeScope(experiment)
+                                    + " failed: " + replay.evidence().reason());
+                    replay.exceptions().forEach(error::addSuppressed);
+                    throw error;
+                }
+            }
+        }
+    }
+
+    private String describeResult(LocalResult result) {
+        List<String> lines = new ArrayList<>();
+        lines.add((result.verdict() == LocalResult.Verdict.INCOMPLETE ? "INCOMPLETE" : "BUGS FOUND") + " (findings: "
+                + result.findings().size() + ", maxFaults: " + settings.maxFaults() + ", experiments: "
+                + result.experimentCount() + ")");
+        result.notices().forEach(notice -> lines.add("notice: " + notice));
+        result.findings().forEach(finding -> lines.add(describeFinding(finding)));
+        return String.join("\n", lines);
+    }
+
+    private String describeFinding(Finding finding) {
+        Cause cause = finding.cause();
+        String exceptions = target.replayExperiment(finding.experiment()).exceptions().stream()
+                .map(exception -> exception.getClass().getSimpleName() + ": " + exception.getMessage())
+                .distinct()
+                .map(text -> "\n  thrown: " + text)
+                .collect(Collectors.joining());
+        return "\n" + finding.id() + ": " + finding.judgement().reason() + describeScope(finding.experiment())
+                + "\n  cause:  " + (cause.service().isEmpty() ? "" : "in " + cause.service() + ", ") + cause.subject()
+                + ": " + cause.mechanism()
+                + exceptions
+                + "\n  replay = \""
+                + String.join(", ", finding.experiment().faults().getIds()) + "\"";
+    }
+
+    private String describeScope(Experiment experiment) {
+        return (settings.seeds().length > 1 ? " for seed " + experiment.seed() : "")
+                + (settings.requests().length > 1
+                        ? " for request " + experiment.request().attributes()
+                        : "");
+    }
+
+    private List<Request> parseRequests() {
+        return Stream.of(settings.requests()).map(SimulationCheck::parseRequest).toList();
+    }
+
+    private static Request parseRequest(String text) {
+        Map<String, String> attributes = new TreeMap<>();
+        for (String pair : text.isBlank() ? new String[0] : text.split(",")) {
+            String[] parts = pair.split("=", 2);
+            if (parts.length < 2 || attributes.put(parts[0].strip(), parts[1].strip()) != null) {
+                throw new IllegalArgumentException("the request '" + text + "' has the part '" + pair
+                        + "'; expected key=value, with each key once");
+            }
+        }
+        return new Request(attributes);
+    }
+}

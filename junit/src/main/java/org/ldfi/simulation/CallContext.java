@@ -1,0 +1,164 @@
+package org.ldfi.simulation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.SpanKind;
+
+/** What one invocation of a {@link Handler} can do. Time is virtual, and no method blocks. Only that invocation may use it, on its own thread. */
+public final class CallContext {
+    private static final Set<String> FAILED_RESULTS = Set.of("error", "timeout", "unavailable");
+
+    private final SpanNode span;
+    private final SimulationRun run;
+    private final Position position;
+    private final Map<String, Integer> countsByName = new HashMap<>();
+    private @Nullable RandomGenerator random;
+
+    /**
+     * @param behaviour determines what a stateless handler does, together with the results of its children
+     * @param pathPrefix the path of the enclosing attempt with a slash, or empty in the client
+     * @param branchSuffix makes the names of a branch's attempts unique in its handler
+     */
+    record Position(String input, String behaviour, String pathPrefix, String branchSuffix) {}
+
+    CallContext(SimulationRun run, SpanNode span, Position position) {
+        this.run = run;
+        this.span = span;
+        this.position = position;
+    }
+
+    /** Returns the text that the caller has sent. */
+    public String getInput() {
+        return position.input();
+    }
+
+    /** As {@link #call(String, String, long)}, with an empty input. */
+    public String call(String service, long timeoutMs) {
+        return call(service, "", timeoutMs);
+    }
+
+    /**
+     * Makes one attempt, and returns the response. A handler's first attempt goes to replica 0, and each further one to the next.
+     *
+     * @throws CallFailedException if it fails or takes longer than {@code timeoutMs}. A message takes 1 ms each way
+     */
+    public String call(String service, String input, long timeoutMs) {
+        run.checkUse(this, timeoutMs >= 1, "timeoutMs must be at least 1");
+        String callName = service + position.branchSuffix();
+        int number = countName(callName);
+        SpanNode attempt = run.performAttempt(
+                new SimulationRun.Attempt(
+                        service, input, callName + "@" + number, number, position.pathPrefix(), timeoutMs),
+                span.endMs,
+                span.stageCount);
+        return checkResult(addStage(List.of(attempt)).get(0));
+    }
+
+    /** Starts all {@code branches} at once, waits for the last, and returns their responses, including {@code error}. */
+    public List<String> runParallel(Handler... branches) {
+        run.checkUse(this, branches.length > 0, "runParallel needs a branch");
+        String name = "parallel" + countName("(parallel)");
+        List<SpanNode> spans = new ArrayList<>();
+        for (Handler branch : branches) {
+            spans.add(runBranch(name + "-" + spans.size(), branch, span.stageCount));
+        }
+        return addStage(spans);
+    }
+
+    /**
+     * Returns the response of {@code branch}.
+     *
+     * @throws CallFailedException if it fails or takes longer than {@code timeoutMs}. It is not cancelled
+     */
+    public String runWithDeadline(long timeoutMs, Handler branch) {
+        run.checkUse(this, timeoutMs >= 1, "timeoutMs must be at least 1");
+        SpanNode deadline = new SpanNode(
+                "deadline" + countName("(deadline)"), new SpanKind.Deadline(timeoutMs), span.endMs, span.stageCount);
+        SpanNode child = runBranch(deadline.name, branch, 0);
+        deadline.children.add(child);
+        deadline.endMs = Math.min(child.endMs, deadline.startMs + timeoutMs);
+        deadline.result = child.endMs > deadline.endMs ? "timeout" : child.result;
+        return checkResult(addStage(List.of(deadline)).get(0));
+    }
+
+    /** Advances this handler's clock by {@code durationMs}. */
+    public void sleep(long durationMs) {
+        run.checkUse(this, durationMs >= 0, "durationMs must not be negative");
+        span.endMs += durationMs;
+    }
+
+    /** Records a side effect, such as a charge, for {@link Simulation#assertAtMost}. */
+    public void incrementCounter(String counter) {
+        run.checkUse(this, true, "");
+        run.incrementCounter(counter);
+        addLeaf("add", new SpanKind.CounterAdd(counter), "ok");
+    }
+
+    /** Returns whether the request's attribute {@code key} has one of {@code values}. */
+    public boolean hasAttribute(String key, String... values) {
+        run.checkUse(this, values.length > 0, "hasAttribute needs a value");
+        SpanKind.AttributeTest test = new SpanKind.AttributeTest(key, List.of(values));
+        boolean isMatch = test.matches(run.experiment.request());
+        addLeaf("attribute", test, String.valueOf(isMatch));
+        return isMatch;
+    }
+
+    /** Returns a generator that depends only on the run's seed, the service and the input. */
+    public RandomGenerator getRandom() {
+        if (random == null) {
+            random = new SplittableRandom(run.experiment.seed() * 0x1_0000_0001L
+                    + position.behaviour().hashCode());
+        }
+        return random;
+    }
+
+    void addLeaf(String name, SpanKind kind, String result) {
+        SpanNode leaf = new SpanNode(name + "@" + countName("(leaf)"), kind, span.endMs, span.stageCount);
+        leaf.result = result;
+        addStage(List.of(leaf));
+    }
+
+    /** A branch may depend on all that this handler has seen. One with mutable captures may tell it more than its response. */
+    private SpanNode runBranch(String name, Handler branch, int branchStage) {
+        run.isStructured &= Captures.isImmutable(branch);
+        StringBuilder behaviour =
+                new StringBuilder(position.behaviour()).append('/').append(name);
+        span.children.forEach(child ->
+                behaviour.append('/').append(child.result.length()).append(':').append(child.result));
+        SpanNode child =
+                new SpanNode(name, new SpanKind.Internal(behaviour.toString(), false), span.endMs, branchStage);
+        run.invokeHandler(
+                branch,
+                child,
+                new Position(
+                        position.input(),
+                        behaviour.toString(),
+                        position.pathPrefix(),
+                        position.branchSuffix() + "." + name));
+        return child;
+    }
+
+    private List<String> addStage(List<SpanNode> children) {
+        span.stageCount++;
+        span.children.addAll(children);
+        children.forEach(child -> span.endMs = Math.max(span.endMs, child.endMs));
+        return children.stream().map(child -> child.result).toList();
+    }
+
+    private int countName(String name) {
+        return countsByName.merge(name, 1, Integer::sum);
+    }
+
+    private static String checkResult(String result) {
+        if (FAILED_RESULTS.contains(result)) {
+            throw new CallFailedException(result);
+        }
+        return result;
+    }
+}

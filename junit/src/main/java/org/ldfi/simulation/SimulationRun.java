@@ -1,0 +1,186 @@
+package org.ldfi.simulation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Span;
+import org.ldfi.model.SpanKind;
+import org.ldfi.simulation.CallContext.Position;
+
+/** One run of a {@link Simulation}. Handlers run depth first on the calling thread, and each has its own virtual clock. */
+final class SimulationRun {
+    /** The innermost handler that runs on this thread. */
+    static final ThreadLocal<@Nullable CallContext> CURRENT_CONTEXT = new ThreadLocal<>();
+
+    private static final String ASSERTION_COUNTER = "failed assertions";
+    private static final long LATENCY_MS = 1;
+    private static final int MAX_ATTEMPT_COUNT = 100_000;
+
+    final Experiment experiment;
+    /** What the handlers have thrown, innermost first. */
+    final List<Throwable> exceptions = new ArrayList<>();
+    /** Whether the spans show all that decides a handler's behaviour. An opaque span would not cover state that handlers share. */
+    boolean isStructured;
+
+    private final Simulation simulation;
+    private final Set<String> faultIds;
+    private final Map<String, Integer> countsByCounter = new HashMap<>();
+    private int attemptCount;
+    private volatile @Nullable InvalidUseError invalidUse;
+
+    record Attempt(String service, String input, String name, int number, String pathPrefix, long timeoutMs) {}
+
+    private record Response(String result, @Nullable Throwable failure) {}
+
+    /** An error, so that the retries and fallbacks under test do not catch it. */
+    static final class InvalidUseError extends Error {
+        private static final long serialVersionUID = 1L;
+
+        InvalidUseError(String message) {
+            super(message);
+        }
+    }
+
+    SimulationRun(Simulation simulation, Experiment experiment) {
+        this.simulation = simulation;
+        this.experiment = experiment;
+        this.isStructured = simulation.servicesByName.values().stream().allMatch(Simulation.Service::isStateless);
+        this.faultIds = Set.copyOf(experiment.faults().getIds());
+    }
+
+    /** Runs the client, and then the tests of the counters. */
+    Evidence runClient() {
+        Handler client = simulation.client;
+        if (client == null) {
+            throw new InvalidUseError("the simulation has no client; call setClient");
+        }
+        SpanNode root = new SpanNode("run", SpanKind.Internal.PLAIN, 0, 0);
+        CallContext context = new CallContext(this, root, new Position("", "(client)", "", ""));
+        Throwable failure = invokeHandler(client, context).failure();
+        if (invalidUse != null) {
+            throw invalidUse;
+        }
+        root.result = failure == null ? testCounters(context) : describeFailure(failure);
+        List<Span> spans = new ArrayList<>();
+        root.collectSpans(Span.NO_PARENT, spans);
+        boolean hasPassed = root.result.equals("pass");
+        return new Evidence(hasPassed, hasPassed ? null : root.result, null, isStructured, true, spans);
+    }
+
+    private static String describeFailure(Throwable failure) {
+        return failure.getClass().getSimpleName()
+                + (failure.getMessage() == null
+                        ? ""
+                        : ": " + failure.getMessage().strip());
+    }
+
+    private String testCounters(CallContext context) {
+        Map<String, Integer> maximumsByCounter = new LinkedHashMap<>(simulation.maximumsByCounter);
+        maximumsByCounter.put(ASSERTION_COUNTER, 0);
+        for (Map.Entry<String, Integer> entry : maximumsByCounter.entrySet()) {
+            boolean isExceeded = countsByCounter.getOrDefault(entry.getKey(), 0) > entry.getValue();
+            context.addLeaf(
+                    "maximum",
+                    new SpanKind.CounterTest(entry.getKey(), entry.getValue() + 1, true),
+                    String.valueOf(isExceeded));
+            if (isExceeded) {
+                return "the counter '" + entry.getKey() + "' exceeds " + entry.getValue();
+            }
+        }
+        return "pass";
+    }
+
+    /** Returns the span of {@code attempt}, after its handler has run. */
+    SpanNode performAttempt(Attempt attempt, long startMs, int stage) {
+        Simulation.Service service = simulation.servicesByName.get(attempt.service());
+        if (service == null) {
+            throw recordInvalidUse("unknown service '" + attempt.service() + "'; expected one of "
+                    + new TreeSet<>(simulation.servicesByName.keySet()));
+        }
+        if (++attemptCount > MAX_ATTEMPT_COUNT) {
+            throw recordInvalidUse("a run made more than " + MAX_ATTEMPT_COUNT + " attempts; limit the retries of '"
+                    + attempt.service() + "'");
+        }
+        int replicaIndex = (attempt.number() - 1) % service.replicas().size();
+        String instance = attempt.service() + "." + replicaIndex;
+        String behaviour = attempt.service() + ":" + attempt.input().length() + ":" + attempt.input();
+        String path = attempt.pathPrefix() + attempt.name();
+        SpanNode span = new SpanNode(
+                attempt.name(),
+                new SpanKind.Rpc(instance, attempt.timeoutMs(), LATENCY_MS, behaviour, attempt.service()),
+                startMs,
+                stage);
+        span.result = "timeout";
+        span.endMs = startMs + attempt.timeoutMs();
+        if (faultIds.contains("drop-request:" + path)) {
+            return span;
+        }
+        SpanNode handler = new SpanNode("handler", SpanKind.Internal.PLAIN, startMs + LATENCY_MS, 0);
+        if (faultIds.contains("crash:" + instance)) {
+            handler.result = "unavailable";
+        } else {
+            span.children.add(handler);
+            invokeHandler(
+                    service.replicas().get(replicaIndex),
+                    handler,
+                    new Position(attempt.input(), behaviour, path + "/", ""));
+        }
+        if (!faultIds.contains("drop-response:" + path) && handler.endMs + LATENCY_MS <= span.endMs) {
+            span.result = handler.result;
+            span.endMs = handler.endMs + LATENCY_MS;
+        }
+        return span;
+    }
+
+    /** Runs {@code handler}, and records its children, result and end in {@code span}. */
+    void invokeHandler(Handler handler, SpanNode span, Position position) {
+        CallContext context = new CallContext(this, span, position);
+        Response response = invokeHandler(handler, context);
+        if (response.failure() instanceof AssertionError) {
+            incrementCounter(ASSERTION_COUNTER);
+            context.addLeaf("assertion", new SpanKind.CounterAdd(ASSERTION_COUNTER), "ok");
+        }
+        span.result = response.result();
+    }
+
+    private Response invokeHandler(Handler handler, CallContext context) {
+        CallContext outerContext = CURRENT_CONTEXT.get();
+        CURRENT_CONTEXT.set(context);
+        try {
+            return new Response(String.valueOf(handler.handle(context)), null);
+        } catch (Exception | AssertionError e) {
+            exceptions.add(e);
+            return new Response("error", e);
+        } finally {
+            CURRENT_CONTEXT.set(outerContext);
+        }
+    }
+
+    void incrementCounter(String counter) {
+        countsByCounter.merge(counter, 1, Integer::sum);
+    }
+
+    /** Ends the run unless {@code context} is that of the running handler, and its arguments are valid. */
+    void checkUse(CallContext context, boolean hasValidArguments, String message) {
+        if (!context.equals(CURRENT_CONTEXT.get())) {
+            throw recordInvalidUse(
+                    "a CallContext was used outside its handler or on another thread; a branch must use its own context");
+        }
+        if (!hasValidArguments) {
+            throw recordInvalidUse(message);
+        }
+    }
+
+    private InvalidUseError recordInvalidUse(String message) {
+        InvalidUseError error = new InvalidUseError(message);
+        invalidUse = error;
+        return error;
+    }
+}

@@ -1,0 +1,83 @@
+package org.ldfi.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.Span;
+import org.ldfi.model.Target;
+
+/** A {@link Simulation} as the target of a campaign. It injects crashes, dropped requests and dropped responses. */
+public final class SimulationTarget implements Target {
+    private final Consumer<Simulation> definition;
+
+    /** @param exceptions what the handlers have thrown, innermost first */
+    public record Replay(Evidence evidence, List<Throwable> exceptions) {}
+
+    static {
+        if (SimulationTarget.class.getResource("/io/github/resilience4j/retry/internal/RetryImpl.class") != null) {
+            RetryClock.installSleepFunction();
+        }
+    }
+
+    /** {@code definition} fills a new simulation for each run. */
+    public SimulationTarget(Consumer<Simulation> definition) {
+        this.definition = definition;
+    }
+
+    /** Runs {@code experiment} twice. If the runs differ, the answer names the first span that does. */
+    @Override
+    public Evidence run(Experiment experiment) {
+        Evidence first = replayExperiment(experiment).evidence();
+        List<Span> secondSpans = replayExperiment(experiment).evidence().spans();
+        return first.spans().equals(secondSpans)
+                ? first
+                : first.withDefaults(null, describeDifference(first.spans(), secondSpans));
+    }
+
+    /** Runs {@code experiment} once, on the calling thread. */
+    public Replay replayExperiment(Experiment experiment) {
+        if (!experiment.faults().faults().stream().allMatch(fault -> FaultKind.DEFAULTS.contains(fault.kind()))) {
+            throw new IllegalArgumentException(
+                    "[" + experiment.faults() + "] has another kind than crash, drop-request and drop-response");
+        }
+        Simulation simulation = new Simulation();
+        definition.accept(simulation);
+        SimulationRun run = new SimulationRun(simulation, experiment);
+        return new Replay(run.runClient(), run.exceptions);
+    }
+
+    private static String describeDifference(List<Span> firstSpans, List<Span> secondSpans) {
+        List<String> firstEvents = listEvents(firstSpans);
+        List<String> secondEvents = listEvents(secondSpans);
+        // Both lists end with the end of the root, so neither is a proper prefix of the other.
+        int index = 0;
+        while (index < firstEvents.size() - 1 && firstEvents.get(index).equals(secondEvents.get(index))) {
+            index++;
+        }
+        return "in one run " + firstEvents.get(index) + ", and in another " + secondEvents.get(index)
+                + "; use CallContext.getRandom for random numbers, and keep no state in static fields or in the test instance";
+    }
+
+    /** Returns the starts and ends of {@code spans}, which are in preorder, in the order of their execution. */
+    private static List<String> listEvents(List<Span> spans) {
+        List<String> events = new ArrayList<>();
+        addEvents(spans, 0, "", events);
+        return events;
+    }
+
+    /** Returns the index after the last descendant of the span at {@code index}. */
+    private static int addEvents(List<Span> spans, int index, String parentPath, List<String> events) {
+        Span span = spans.get(index);
+        String path = parentPath + span.name();
+        events.add(path + " started at " + span.startMs() + " ms");
+        int nextIndex = index + 1;
+        for (int count = 0; count < span.childCount(); count++) {
+            nextIndex = addEvents(spans, nextIndex, path + "/", events);
+        }
+        events.add(path + " ended at " + span.endMs() + " ms with '" + span.result() + "' (" + span.kind() + ")");
+        return nextIndex;
+    }
+}

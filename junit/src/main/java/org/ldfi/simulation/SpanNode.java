@@ -1,0 +1,33 @@
+package org.ldfi.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.ldfi.model.Span;
+import org.ldfi.model.SpanKind;
+
+/** A span that is being recorded. */
+final class SpanNode {
+    final String name;
+    final long startMs;
+    final int stage;
+    final List<SpanNode> children = new ArrayList<>();
+    final SpanKind kind;
+    int stageCount;
+    long endMs;
+    String result = "ok";
+
+    SpanNode(String name, SpanKind kind, long startMs, int stage) {
+        this.name = name;
+        this.kind = kind;
+        this.startMs = startMs;
+        this.endMs = startMs;
+        this.stage = stage;
+    }
+
+    /** Adds this span and then its descendants to {@code spans}, with their indexes as ids. */
+    void collectSpans(long parentId, List<Span> spans) {
+        int id = spans.size();
+        spans.add(new Span(id, parentId, name, startMs, endMs, result, children.size(), stage, null, kind));
+        children.forEach(child -> child.collectSpans(id, spans));
+    }
+}

@@ -1,0 +1,158 @@
+package org.ldfi.junit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.platform.engine.discovery.DiscoverySelectors.selectMethod;
+
+import io.github.resilience4j.circuitbreaker.CallNotPermittedException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.platform.engine.TestExecutionResult;
+import org.junit.platform.launcher.TestExecutionListener;
+import org.junit.platform.launcher.TestIdentifier;
+import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
+import org.junit.platform.launcher.core.LauncherFactory;
+import org.ldfi.simulation.Simulation;
+
+class LdfiExtensionTest {
+    @LdfiTest(exclude = "crash:license.*")
+    void correctedCodePasses(Simulation simulation) {
+        definePlayback(simulation, true);
+    }
+
+    @Test
+    void openBreakerIsFoundAndItsReplayFails() {
+        assertThat(runCase("openBreaker").getThrowable().orElseThrow())
+                .hasMessageContainingAll(
+                        "BUGS FOUND", "thrown: CallNotPermittedException", "replay = \"" + Cases.BREAKER_FAULTS + "\"");
+        assertThat(runCase("replayedBreaker").getThrowable().orElseThrow().getSuppressed())
+                .hasAtLeastOneElementOfType(CallNotPermittedException.class);
+    }
+
+    @Test
+    void passingReplayIsNoPass() {
+        assertThat(runCase("replayedPass").getStatus()).isEqualTo(TestExecutionResult.Status.ABORTED);
+    }
+
+    @Test
+    void differingRunsNameTheFirstDifference() {
+        assertThat(runCase("staticState").getThrowable().orElseThrow())
+                .hasMessageContainingAll("INCOMPLETE", "run/store@1/handler ended at");
+    }
+
+    @Test
+    void fallbackHidesNeitherAnUnknownServiceNorAFailedAssertion() {
+        assertThat(runCase("unknownService").getThrowable().orElseThrow())
+                .hasMessageContaining("unknown service 'stor'");
+        assertThat(runCase("failedAssertion").getThrowable().orElseThrow())
+                .hasMessageContainingAll("failed assertions", "no second attempt");
+    }
+
+    @Test
+    void repeatedChargeIsFoundForItsRequest() {
+        assertThat(runCase("repeatedCharge").getThrowable().orElseThrow())
+                .hasMessageContainingAll(
+                        "'charges' exceeds 1 for request {plan=paid}", "replay = \"drop-response:billing@1\"");
+    }
+
+    @Test
+    void simulationWithoutCallsIsNoPass() {
+        assertThat(runCase("noCalls").getThrowable().orElseThrow()).hasMessageContaining("no injection points");
+    }
+
+    private static TestExecutionResult runCase(String methodName) {
+        List<TestExecutionResult> results = new ArrayList<>();
+        LauncherFactory.create()
+                .execute(
+                        LauncherDiscoveryRequestBuilder.request()
+                                .selectors(selectMethod(Cases.class, methodName, Simulation.class))
+                                .build(),
+                        new TestExecutionListener() {
+                            @Override
+                            public void executionFinished(TestIdentifier test, TestExecutionResult result) {
+                                results.add(result);
+                            }
+                        });
+        return results.get(0);
+    }
+
+    private static void definePlayback(Simulation simulation, boolean isCorrected) {
+        for (String name : List.of("vault", "standby", "artwork", "ratings")) {
+            simulation.addService(name, 4, context -> "ok");
+        }
+        simulation.addStatefulService("license", 1, () -> {
+            PlaybackCode.License license = new PlaybackCode.License(isCorrected);
+            return context -> license.issueLicense(context::call);
+        });
+        simulation.setClient(context -> PlaybackCode.startPlayback(context::call));
+    }
+
+    /** Tests that must not pass. Surefire leaves out nested classes. */
+    @SuppressWarnings("checkstyle:MethodName")
+    static class Cases {
+        static final String BREAKER_FAULTS = "crash:vault.0, crash:vault.1, drop-response:license@1";
+        private static int runCount;
+
+        @LdfiTest(exclude = "crash:license.*")
+        void openBreaker(Simulation simulation) {
+            definePlayback(simulation, false);
+        }
+
+        @LdfiTest(replay = BREAKER_FAULTS)
+        void replayedBreaker(Simulation simulation) {
+            definePlayback(simulation, false);
+        }
+
+        @LdfiTest(replay = BREAKER_FAULTS)
+        void replayedPass(Simulation simulation) {
+            definePlayback(simulation, true);
+        }
+
+        @LdfiTest
+        void staticState(Simulation simulation) {
+            simulation
+                    .addService("store", 1, context -> "run " + runCount++)
+                    .setClient(context -> context.call("store", 10));
+        }
+
+        @LdfiTest
+        void unknownService(Simulation simulation) {
+            simulation
+                    .addService("store", 1, context -> "ok")
+                    .setClient(context -> context.runParallel(branch -> branch.call("stor", 10))
+                            .get(0));
+        }
+
+        @LdfiTest(maxFaults = 1)
+        void failedAssertion(Simulation simulation) {
+            List<String> inputs = new ArrayList<>();
+            simulation.addService("store", 3, context -> {
+                assertThat(inputs).as("no second attempt").isEmpty();
+                inputs.add(context.getInput());
+                return "ok";
+            });
+            simulation.setClient(context -> context.runParallel(
+                            branch -> PlaybackCode.createRetry(2).executeSupplier(() -> branch.call("store", 10)))
+                    .get(0));
+        }
+
+        @LdfiTest(
+                maxFaults = 1,
+                requests = {"plan=free", "plan=paid"})
+        void repeatedCharge(Simulation simulation) {
+            simulation.assertAtMost("charges", 1).addService("billing", 2, context -> {
+                if (context.hasAttribute("plan", "paid")) {
+                    context.incrementCounter("charges");
+                }
+                return "ok";
+            });
+            simulation.setClient(
+                    context -> PlaybackCode.createRetry(2).executeSupplier(() -> context.call("billing", 10)));
+        }
+
+        @LdfiTest
+        void noCalls(Simulation simulation) {
+            simulation.setClient(context -> "ok");
+        }
+    }
+}
