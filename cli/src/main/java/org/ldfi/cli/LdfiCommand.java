@@ -7,6 +7,7 @@ import org.ldfi.cli.cluster.WorkerCommand;
 import org.ldfi.cli.mesh.MeshCommand;
 import org.ldfi.cli.report.AcceptCommand;
 import org.ldfi.cli.report.CompareCommand;
+import org.ldfi.cli.report.DependenciesCommand;
 import org.ldfi.cli.report.ReportCommand;
 import org.ldfi.cli.report.ShowCommand;
 import picocli.CommandLine;
@@ -33,6 +34,7 @@ final class LdfiCommand {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             RunCommand.class,
             ShowCommand.class,
+            DependenciesCommand.class,
             ReplayCommand.class,
             CompareCommand.class,
             AcceptCommand.class,

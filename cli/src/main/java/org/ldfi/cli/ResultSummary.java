@@ -89,7 +89,7 @@ public final class ResultSummary {
                 .toList();
     }
 
-    static void printField(String label, String value, PrintWriter out) {
+    public static void printField(String label, String value, PrintWriter out) {
         printField(label, List.of(value), out);
     }
 

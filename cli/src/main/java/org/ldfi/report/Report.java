@@ -2,6 +2,7 @@ package org.ldfi.report;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.Stream;
@@ -11,6 +12,7 @@ import org.ldfi.report.compare.Acceptance;
 import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.map.ServiceMap;
+import org.ldfi.report.owner.OwnerView;
 import org.ldfi.report.problem.Problem;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
@@ -28,6 +30,8 @@ import org.ldfi.report.text.ResultWarnings;
  * @param comparison null without a baseline
  * @param unusedAcceptances those that name no finding of this campaign
  * @param absentFindings the findings of the baseline and of its reruns that this campaign does not list
+ * @param expiredAcceptances those that would have accepted a finding
+ * @param formerProblems as in {@link org.ldfi.report.problem.ProblemFile}
  * @param learnedModels for each service, the lines that describe its inferred lineage; empty for the other searches
  */
 public record Report(
@@ -37,7 +41,10 @@ public record Report(
         @Nullable Comparison comparison,
         ServiceMap serviceMap,
         List<Acceptance> unusedAcceptances,
+        List<Acceptance> expiredAcceptances,
         List<AbsentFinding> absentFindings,
+        List<OwnerView> owners,
+        Map<String, List<String>> formerProblems,
         SortedMap<String, List<String>> learnedModels) {
     /** A finding that an entry of the accepted-findings file may cover. */
     public sealed interface Item permits Entry, AbsentFinding {
@@ -117,6 +124,22 @@ public record Report(
                 .map(
                         item ->
                                 "An accepted failure can hide another defect: its fault sets got no further checks, and their supersets were not tested.");
+    }
+
+    /** Returns whether the campaign passes the build only because its findings are accepted. */
+    public boolean passesWithAcceptances() {
+        return isComplete() && !listItems().isEmpty() && listItems().stream().allMatch(Item::accepted);
+    }
+
+    /** Returns sentences on how the accepted findings decide the exit code. */
+    public List<String> describeAcceptanceEffects() {
+        if (passesWithAcceptances()) {
+            return List.of("Every finding is accepted, so this run does not fail the build.");
+        }
+        return expiredAcceptances.stream()
+                .map(entry -> "The acceptance of " + entry.id() + " (owner " + entry.owner() + ") expired on "
+                        + entry.expires() + ", so it fails the build again.")
+                .toList();
     }
 
     /** Returns the warnings of the result, and the limit of its accepted findings. */

@@ -30,13 +30,18 @@ import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.map.CallGraph;
 import org.ldfi.report.map.ServiceMap;
 import org.ldfi.report.map.ServiceMapBuilder;
+import org.ldfi.report.owner.OwnerViewBuilder;
+import org.ldfi.report.problem.Problem;
+import org.ldfi.report.problem.ProblemFile;
 import org.ldfi.report.problem.ProblemGroups;
+import org.ldfi.report.problem.ProblemLocator;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.text.Formats;
 import org.ldfi.report.text.InferredLineageText;
 import org.ldfi.report.trace.CallSite;
+import org.ldfi.report.trace.TargetModel;
 import org.ldfi.report.trace.TraceSource;
 import org.ldfi.solver.diagram.FailingSetDiagram;
 
@@ -90,7 +95,7 @@ public final class ReportBuilder {
         this.acceptances = acceptances;
     }
 
-    public Report build(CampaignDirectory directory, TraceSource source) {
+    public Report build(CampaignDirectory directory, TraceSource source, TargetModel model) {
         CampaignResult result = directory.readResult();
         List<CallSite> modelCalls = source.modelCalls().get();
         ProblemGroups groups = new ProblemGroups(result.findings(), modelCalls);
@@ -136,19 +141,52 @@ public final class ReportBuilder {
 
         List<Acceptance> unusedAcceptances = new ArrayList<>(accepted.getUnusedAcceptances());
         decisionsById.values().forEach(decision -> unusedAcceptances.remove(decision.acceptance()));
+        List<Problem> problems = groups.rankProblems(
+                findings,
+                sets,
+                result.scope().requestCount(),
+                isAccepted,
+                finding -> diagnoses.findDiagnosis(finding).orElse(NO_DIAGNOSIS));
+        ProblemLocator locator = new ProblemLocator(model, modelCalls);
+        Map<String, Report.Entry> entriesById = entries.stream()
+                .collect(Collectors.toMap(entry -> entry.finding().id(), entry -> entry));
+        Map<Problem, List<String>> servicesByProblem = new LinkedHashMap<>();
+        for (Problem problem : problems) {
+            servicesByProblem.put(
+                    problem,
+                    problem.findingIds().stream()
+                            .map(id -> Objects.requireNonNull(entriesById.get(id)))
+                            .flatMap(entry -> locator.listServices(groups, entry.finding(), entry.diagnosis()).stream())
+                            .distinct()
+                            .toList());
+        }
+        ServiceMap map = buildMap(directory, result, graph, setsOfAnyRequest.join(), scan, servicesByProblem);
+        OwnerViewBuilder owners = new OwnerViewBuilder(
+                model, map.services().stream().map(ServiceMap.Service::name).toList());
+        servicesByProblem.forEach((problem, services) -> owners.addProblem(problem.id(), services));
+        ProblemGroups allGroups = new ProblemGroups(
+                changesById.values().stream().map(Change::finding).toList(), modelCalls);
+        absentFindings.forEach(absent -> owners.addEarlierFinding(
+                absent.finding().id(), locator.listServices(allGroups, absent.finding(), NO_DIAGNOSIS)));
         return new Report(
                 result,
-                groups.rankProblems(
-                        findings,
-                        sets,
-                        result.scope().requestCount(),
-                        isAccepted,
-                        finding -> diagnoses.findDiagnosis(finding).orElse(NO_DIAGNOSIS)),
+                problems,
                 entries,
                 comparison,
-                buildMap(directory, result, graph, setsOfAnyRequest.join(), scan, entries),
+                map,
                 unusedAcceptances,
+                decisionsById.values().stream()
+                        .map(PinnedAcceptances.Decision::acceptance)
+                        .filter(acceptance -> acceptance != null && acceptance.isExpired(today))
+                        .distinct()
+                        .sorted(Comparator.comparing(Acceptance::id))
+                        .toList(),
                 absentFindings,
+                owners.build(),
+                groups.collectFormerProblems(Stream.of(baseline, directory)
+                        .filter(Objects::nonNull)
+                        .flatMap(known -> ProblemFile.readIfIntact(known).stream())
+                        .toList()),
                 InferredLineageText.describeServices(directory));
     }
 
@@ -194,17 +232,13 @@ public final class ReportBuilder {
             CallGraph graph,
             FailingSetDiagram sets,
             ExperimentScan scan,
-            List<Report.Entry> entries) {
+            Map<Problem, List<String>> servicesByProblem) {
         ServiceMapBuilder builder = new ServiceMapBuilder(
                 graph, directory.readManifest().options().filter().toPredicate());
         builder.addFailingSets(sets);
         scan.crashedServices().forEach(builder::addService);
-        for (Report.Entry entry : entries) {
-            // The final check of a counter belongs to no service; the services that add to it hold the cause.
-            String service = entry.finding().cause().service();
-            (service.isEmpty() ? entry.diagnosis().findCountingServices() : Set.of(service))
-                    .forEach(origin -> builder.addOrigin(origin, entry.finding().id()));
-        }
+        servicesByProblem.forEach((problem, services) ->
+                services.forEach(service -> problem.findingIds().forEach(id -> builder.addOrigin(service, id))));
         return builder.build(result);
     }
 

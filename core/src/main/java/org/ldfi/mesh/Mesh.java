@@ -92,6 +92,20 @@ public record Mesh(
                 flow);
     }
 
+    public Mesh withoutTelemetry() {
+        return new Mesh(
+                networkLatencyMs,
+                entry,
+                expectation,
+                requests,
+                services,
+                Telemetry.NONE,
+                version,
+                zones,
+                serviceDelayMs,
+                flow);
+    }
+
     public Mesh withServiceDelayMs(int newDelayMs) {
         return new Mesh(
                 networkLatencyMs, entry, expectation, requests, services, telemetry, version, zones, newDelayMs, flow);

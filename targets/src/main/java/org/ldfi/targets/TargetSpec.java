@@ -26,6 +26,7 @@ import org.ldfi.model.OfferedKinds;
 import org.ldfi.targets.external.CommandFactory;
 import org.ldfi.targets.external.ShellCommand;
 import org.ldfi.targets.http.HttpTargetFactory;
+import org.ldfi.targets.http.ServicesFile;
 import org.ldfi.targets.http.ServicesReader;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -233,9 +234,13 @@ public sealed interface TargetSpec {
                     .resolve(Objects.requireNonNull(Path.of(sourceName).getFileName()));
         }
 
+        public ServicesFile parseFile() {
+            return ServicesReader.parse(text, sourceName, Path.of(directory));
+        }
+
         @Override
         public TargetFactory createFactory() {
-            return new HttpTargetFactory(ServicesReader.parse(text, sourceName, Path.of(directory)));
+            return new HttpTargetFactory(parseFile());
         }
 
         @Override

@@ -15,6 +15,7 @@ import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.targets.TargetSpec;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -37,8 +38,16 @@ public final class ReportCommand extends Subcommand {
     @Mixin
     private ReportOptions reportOptions;
 
+    @Option(
+            names = "--dependencies",
+            description = "Measure the dependencies of a large mesh for report.html too. That can take minutes.")
+    private boolean measuresDependencies;
+
     @Override
     public Integer call() {
+        if (measuresDependencies) {
+            reportOptions.removeDependencyLimit();
+        }
         Optional<PartsDirectory> parts = PartsDirectory.find(path);
         if (parts.isPresent() && targetOptions.findSpec() == null) {
             return PartsOutput.rewriteReports(parts.get(), reportOptions, getOut());

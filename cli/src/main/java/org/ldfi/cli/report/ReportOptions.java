@@ -35,6 +35,7 @@ import org.ldfi.report.compare.Pin;
 import org.ldfi.report.compare.Rerunner;
 import org.ldfi.report.compare.StoredAcceptances;
 import org.ldfi.report.compare.WarmStart;
+import org.ldfi.report.dependency.FlowDependencies;
 import org.ldfi.report.format.FindingText;
 import org.ldfi.report.format.HtmlReport;
 import org.ldfi.report.format.JUnitReport;
@@ -46,6 +47,7 @@ import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignDirectoryWriter;
 import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.report.store.StopReason;
+import org.ldfi.report.trace.TargetModel;
 import org.ldfi.report.trace.TraceRecorder;
 import org.ldfi.report.trace.TraceSource;
 import org.ldfi.solver.SearchOptions;
@@ -84,6 +86,13 @@ public final class ReportOptions {
     private @Nullable Comparison pendingComparison;
     private @Nullable TargetFactory attachedFactory;
     private @Nullable TargetSpec attachedMesh;
+    private DirectoryDependencies dependencySource = DirectoryDependencies.createLimited();
+
+    /** Lets the reports measure the dependencies of a mesh, however long that takes. */
+    void removeDependencyLimit() {
+        dependencySource =
+                DirectoryDependencies.createUnlimited(command.commandLine().getErr());
+    }
 
     public @Nullable Path getBaselinePath() {
         return baselinePath;
@@ -110,6 +119,7 @@ public final class ReportOptions {
         options.acceptedFile = acceptedFile;
         options.ciVariable = baselinePath == null ? ciVariable : null;
         options.command = command;
+        options.dependencySource = dependencySource;
         options.baselinePins.putAll(pinsOfAllParts);
         return options;
     }
@@ -263,11 +273,13 @@ public final class ReportOptions {
         if (comparison != null) {
             comparison.write(directory);
         }
-        Report report =
-                new ReportBuilder(comparison, baseline, stored, LocalDate.now(ZoneOffset.UTC)).build(directory, source);
-        new ProblemFile(report.problems()).write(directory);
+        Optional<TargetSpec> spec = Optional.ofNullable(attachedMesh).or(() -> TargetModels.readSpec(directory));
+        Report report = new ReportBuilder(comparison, baseline, stored, LocalDate.now(ZoneOffset.UTC))
+                .build(directory, source, spec.map(TargetModels::createModel).orElse(TargetModel.UNKNOWN));
+        new ProblemFile(report.problems(), report.owners(), report.formerProblems()).write(directory);
+        FlowDependencies dependencies = dependencySource.computeDependencies(directory, spec);
         Path path = directory.getPath();
-        AtomicFiles.write(path.resolve(HtmlReport.FILE_NAME), output -> HtmlReport.write(report, output));
+        AtomicFiles.write(path.resolve(HtmlReport.FILE_NAME), output -> HtmlReport.write(report, dependencies, output));
         AtomicFiles.write(path.resolve(JUnitReport.FILE_NAME), output -> JUnitReport.write(report, output));
         AtomicFiles.write(path.resolve(MarkdownReport.FILE_NAME), output -> MarkdownReport.write(report, output));
         return report;
@@ -296,6 +308,7 @@ public final class ReportOptions {
         }
         report.unusedAcceptances()
                 .forEach(acceptance -> lines.add(acceptance.id() + "  accepted, but not among the findings"));
+        lines.addAll(report.describeAcceptanceEffects());
         report.findAcceptanceLimit().ifPresent(lines::add);
         if (!lines.isEmpty()) {
             out.println("\nAccepted findings:");

@@ -31,6 +31,7 @@ import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.report.text.Formats;
 import org.ldfi.report.trace.Trace;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -48,37 +49,60 @@ public final class ShowCommand extends Subcommand {
             description = "The id of a problem or a finding, or a unique prefix of it.")
     private @Nullable String id;
 
+    @Option(
+            names = "--owner",
+            paramLabel = "NAME",
+            description = "List only the problems and statuses of this team or service.")
+    private @Nullable String owner;
+
     @Override
     public Integer call() {
+        if (owner != null && id != null) {
+            throw new InputException("--owner lists problems, so it takes no ID; got '" + id + "'");
+        }
         Optional<PartsDirectory> parts = PartsDirectory.find(path);
         if (id != null) {
             path = PartFinder.listDirectories(path, id).get(0);
+        } else if (parts.isPresent() && owner != null) {
+            OwnerPrinter.printOwner(
+                    PartsDirectory.listCampaigns(path),
+                    owner,
+                    PartsResult.read(parts.get()).summary(),
+                    getOut());
+            return ExitCode.OK;
         } else if (parts.isPresent()) {
             PartsSummary.printResult(parts.get(), PartsResult.read(parts.get()), Integer.MAX_VALUE, getOut());
             return ExitCode.OK;
         }
         CampaignDirectory directory = InterruptedRuns.openDirectory(path, getErr());
         CampaignResult result = directory.readResult();
-        if (id == null) {
-            for (Problem problem : readProblems(directory)) {
+        if (owner != null) {
+            OwnerPrinter.printOwner(List.of(directory), owner, describeVerdict(directory), getOut());
+        } else if (id == null) {
+            for (Problem problem : readProblemFile(directory).problems()) {
                 ResultSummary.printProblem(problem, result, getOut());
                 getOut().println();
             }
-            getOut().println(Report.describeVerdict(
-                    result, Comparison.read(directory).map(Comparison::changes).orElse(List.of())));
+            getOut().println(describeVerdict(directory));
         } else if (id.startsWith(Problem.ID_PREFIX)) {
-            printProblem(selectProblem(readProblems(directory), id), result);
+            printProblem(selectProblem(readProblemFile(directory).problems(), id), result);
         } else {
             printFinding(directory, Comparison.readFinding(directory, id), result);
         }
         return ExitCode.OK;
     }
 
-    private List<Problem> readProblems(CampaignDirectory directory) {
+    private static String describeVerdict(CampaignDirectory directory) {
+        return Report.describeVerdict(
+                directory.readResult(),
+                Comparison.read(directory).map(Comparison::changes).orElse(List.of()));
+    }
+
+    static ProblemFile readProblemFile(CampaignDirectory directory) {
+        Path path = directory.getPath();
         return ProblemFile.read(directory)
                 .orElseThrow(() -> new InputException(path + ": its findings are not yet grouped into problems; '"
-                        + Formats.formatShortCommand("report", path) + "' does that"))
-                .problems();
+                        + Formats.formatShortCommand("report", path) + "' does that"));
     }
 
     private Problem selectProblem(List<Problem> problems, String prefix) {

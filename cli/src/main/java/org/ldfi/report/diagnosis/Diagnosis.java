@@ -1,10 +1,12 @@
 package org.ldfi.report.diagnosis;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.SpanNames;
@@ -38,11 +40,7 @@ public record Diagnosis(
 
     /** Streams the nodes, parents first. */
     public Stream<Node> streamNodes() {
-        return Stream.ofNullable(root).flatMap(Diagnosis::streamSubtree);
-    }
-
-    private static Stream<Node> streamSubtree(Node node) {
-        return Stream.concat(Stream.of(node), node.children().stream().flatMap(Diagnosis::streamSubtree));
+        return Stream.ofNullable(root).flatMap(Node::streamSubtree);
     }
 
     /** Returns the real service that received the request's first step, if the diagnosis names it. */
@@ -70,19 +68,28 @@ public record Diagnosis(
 
     /** Returns the services whose counter additions the diagnosis shows. */
     public Set<String> findCountingServices() {
+        return findServices(node -> node.kind() == Kind.COUNTER);
+    }
+
+    /** Returns the services whose retries the diagnosis shows in the failing run. */
+    public Set<String> findRetryingServices() {
+        return findServices(Node::isRetry);
+    }
+
+    private Set<String> findServices(Predicate<Node> filter) {
         Set<String> services = new TreeSet<>();
         if (root != null) {
-            collectCountingServices(root, "", services);
+            collectServices(root, "", filter, services);
         }
         return services;
     }
 
-    private static void collectCountingServices(Node node, String instance, Set<String> services) {
-        if (node.kind() == Kind.COUNTER && !instance.isEmpty()) {
+    private static void collectServices(Node node, String instance, Predicate<Node> filter, Set<String> services) {
+        if (filter.test(node) && !instance.isEmpty()) {
             services.add(SpanNames.getServiceName(instance));
         }
         for (Node child : node.children()) {
-            collectCountingServices(child, node.kind() == Kind.CALL ? node.instance() : instance, services);
+            collectServices(child, node.kind() == Kind.CALL ? node.instance() : instance, filter, services);
         }
     }
 
@@ -118,5 +125,16 @@ public record Diagnosis(
             String note,
             boolean origin,
             int foldedCallCount,
-            List<Node> children) {}
+            List<Node> children) {
+        /** Streams this node and its descendants, parents first. */
+        public Stream<Node> streamSubtree() {
+            return Stream.concat(Stream.of(this), children.stream().flatMap(Node::streamSubtree));
+        }
+
+        /** Returns whether the node stands for attempts of the failing run after the first. */
+        @JsonIgnore
+        public boolean isRetry() {
+            return kind == Kind.CALL && failing != null && label.contains("@") && !label.endsWith("@1");
+        }
+    }
 }

@@ -11,6 +11,9 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import org.ldfi.report.Report;
+import org.ldfi.report.compare.Acceptance;
+import org.ldfi.report.dependency.DependencyText;
+import org.ldfi.report.dependency.FlowDependencies;
 import org.ldfi.report.problem.Problem;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
@@ -38,30 +41,39 @@ public final class HtmlReport {
             "terms.js",
             "hardening.js",
             "services.js",
+            "dependencies.js",
+            "owners.js",
             "progress.js",
             "page.js");
 
     private HtmlReport() {}
 
-    public static void write(Report report, OutputStream output) throws IOException {
+    public static void write(Report report, FlowDependencies dependencies, OutputStream output) throws IOException {
         StringBuilder script = new StringBuilder("'use strict';\n");
         for (String name : SCRIPT_NAMES) {
             script.append(readResource(name));
         }
         // JSON has '<' only inside strings, where the escape means the same and cannot end the element.
-        String data = StoreJson.MAPPER.writeValueAsString(createData(report)).replace("<", "\\u003c");
+        String data = StoreJson.MAPPER
+                .writeValueAsString(createData(report, dependencies))
+                .replace("<", "\\u003c");
         String page = readResource("page.html")
                 .formatted(computeSha256(script.toString()), readResource("report.css"), data, script);
         output.write(page.getBytes(UTF_8));
     }
 
-    private static ObjectNode createData(Report report) {
+    private static ObjectNode createData(Report report, FlowDependencies dependencies) {
         CampaignResult result = report.result();
         ObjectNode data = StoreJson.MAPPER.valueToTree(report);
         data.put("verdict_text", report.describeVerdict());
         data.put("duration_text", Formats.formatDuration((double) result.durationMs()));
         data.put("still_failing_count", report.countStillFailingFindings());
         data.putPOJO("warnings", report.listWarnings());
+        data.put("passes_with_acceptances", report.passesWithAcceptances());
+        data.putPOJO("acceptance_effects", report.describeAcceptanceEffects());
+        data.putPOJO("dependencies", dependencies);
+        data.putPOJO("dependency_header", DependencyText.HEADER);
+        data.putPOJO("dependency_rows", DependencyText.listRows(dependencies));
         data.putPOJO("facts", ResultFacts.listFacts(result));
         for (int index = 0; index < report.entries().size(); index++) {
             Report.Entry entry = report.entries().get(index);
@@ -70,7 +82,14 @@ public final class HtmlReport {
                     .put("seed", Long.toString(entry.finding().seed()))
                     .put("outcome_text", FindingText.describeOutcome(entry.finding()))
                     .put("share_text", FindingText.describeShare(entry.finding().requestShare(), result))
-                    .put("acceptance_text", FindingText.describeAcceptance(entry));
+                    .put("acceptance_text", FindingText.describeAcceptance(entry))
+                    .put(
+                            "fault_free_id",
+                            entry.finding().faults().size() == 0
+                                    ? Acceptance.computeFaultFreeId(entry.finding())
+                                    : null)
+                    .withObjectProperty("diagnosis")
+                    .remove(List.of("failing_calls", "passing_calls"));
         }
         for (int index = 0; index < report.problems().size(); index++) {
             ((ObjectNode) data.get("problems").get(index))

@@ -5,10 +5,12 @@ import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.transform.OutputKeys;
@@ -19,6 +21,7 @@ import javax.xml.transform.dom.DOMSource;
 import javax.xml.transform.stream.StreamResult;
 import org.ldfi.report.Report;
 import org.ldfi.report.diagnosis.CauseSentence;
+import org.ldfi.report.owner.OwnerView;
 import org.ldfi.report.problem.Problem;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
@@ -26,10 +29,12 @@ import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.text.ResultFacts;
 import org.w3c.dom.Document;
 import org.w3c.dom.Element;
+import org.w3c.dom.Node;
 
 /**
  * Writes {@code junit.xml}: a failed test case for each finding, a skipped one if it is accepted, and one for the search
  * itself, which has an error if the search did not finish. An earlier finding has a case if its rerun failed or is missing.
+ * Each team has a suite with its findings.
  */
 public final class JUnitReport {
     public static final String FILE_NAME = CampaignDirectory.JUNIT_FILE;
@@ -42,7 +47,7 @@ public final class JUnitReport {
 
     public static void write(Report report, OutputStream output) throws IOException {
         Element root = createRoot();
-        addSuite(root, report);
+        addSuites(root, report);
         writeDocument(root, output);
     }
 
@@ -68,41 +73,78 @@ public final class JUnitReport {
         }
     }
 
-    private static void addSuite(Element root, Report report) {
+    private static void addSuites(Element root, Report report) {
         CampaignResult result = report.result();
-        List<Report.Item> items = report.listItems();
-        Element suite = addElement(root, "testsuite", "name", "ldfi");
-        suite.setAttribute("tests", Integer.toString(items.size() + 1));
-        suite.setAttribute("failures", Long.toString(report.countUnacceptedFindings()));
-        suite.setAttribute("errors", Long.toString(report.countMissingReruns() + (report.isComplete() ? 0 : 1)));
-        suite.setAttribute(
-                "skipped",
-                Long.toString(items.stream().filter(Report.Item::accepted).count()));
-        suite.setAttribute("time", BigDecimal.valueOf(result.durationMs(), 3).toPlainString());
-        suite.setAttribute("timestamp", result.startedAt().toString());
+        Element mainSuite = addElement(root, "testsuite", "name", "ldfi");
+        addSearch(mainSuite, report);
+        // What several teams own is in the suite of the first, so that no finding counts twice.
+        Map<String, Element> suitesById = new HashMap<>();
+        Map<Element, String> teamsBySuite = new LinkedHashMap<>();
+        for (OwnerView team : report.owners().stream().filter(OwnerView::team).toList()) {
+            Element suite = addElement(root, "testsuite", "name", "ldfi " + team.name());
+            teamsBySuite.put(suite, team.name());
+            Stream.concat(team.problemIds().stream(), team.earlierFindingIds().stream())
+                    .forEach(id -> suitesById.putIfAbsent(id, suite));
+        }
+        Map<String, Problem> problemsByFindingId = new HashMap<>();
+        report.problems().forEach(problem -> problem.findingIds().forEach(id -> problemsByFindingId.put(id, problem)));
+        for (Report.Entry entry : report.entries()) {
+            Problem problem = Objects.requireNonNull(
+                    problemsByFindingId.get(entry.finding().id()));
+            addFinding(suitesById.getOrDefault(problem.id(), mainSuite), entry, problem, result);
+        }
+        report.absentFindings().stream()
+                .filter(absent -> absent.change().needsAcceptance())
+                .forEach(absent -> addAbsentFinding(
+                        suitesById.getOrDefault(absent.finding().id(), mainSuite), absent));
+        finishSuite(mainSuite, result, result.durationMs());
+        teamsBySuite.forEach((suite, team) -> finishTeamSuite(suite, team, report));
+    }
 
+    private static void addSearch(Element suite, Report report) {
         Element search = addElement(suite, "testcase", "classname", "ldfi.search", "name", "search is complete");
-        search.setAttribute("time", suite.getAttribute("time"));
+        search.setAttribute("time", formatSeconds(report.result().durationMs()));
         if (!report.isComplete()) {
             addElement(search, "error", "type", "incomplete", "message", report.describeVerdict());
         }
         List<String> lines = new ArrayList<>(List.of(report.describeVerdict()));
+        lines.addAll(report.describeAcceptanceEffects());
         lines.addAll(report.listWarnings());
-        ResultFacts.listFacts(result).forEach(fact -> lines.add(fact.label() + ": " + String.join("; ", fact.lines())));
+        ResultFacts.listFacts(report.result())
+                .forEach(fact -> lines.add(fact.label() + ": " + String.join("; ", fact.lines())));
         addElement(search, "system-out").setTextContent(toXmlText(String.join("\n", lines)));
-        Map<String, Problem> problemsByFindingId = new HashMap<>();
-        report.problems().forEach(problem -> problem.findingIds().forEach(id -> problemsByFindingId.put(id, problem)));
-        for (Report.Entry entry : report.entries()) {
-            addFinding(
-                    suite,
-                    entry,
-                    Objects.requireNonNull(
-                            problemsByFindingId.get(entry.finding().id())),
-                    result);
+    }
+
+    /** Many CI systems group by the class name alone, so that names the team too. */
+    private static void finishTeamSuite(Element suite, String team, Report report) {
+        if (!suite.hasChildNodes()) {
+            Element testCase = addElement(suite, "testcase", "name", "has no finding of its own", "time", "0");
+            if (!report.isComplete()) {
+                addElement(testCase, "skipped", "message", report.describeVerdict());
+            }
         }
-        report.absentFindings().stream()
-                .filter(absent -> absent.change().needsAcceptance())
-                .forEach(absent -> addAbsentFinding(suite, absent));
+        for (Node child = suite.getFirstChild(); child != null; child = child.getNextSibling()) {
+            ((Element) child).setAttribute("classname", toXmlText("ldfi.findings." + team));
+        }
+        finishSuite(suite, report.result(), 0);
+    }
+
+    private static void finishSuite(Element suite, CampaignResult result, long durationMs) {
+        countTestCases(suite);
+        suite.setAttribute("time", formatSeconds(durationMs));
+        suite.setAttribute("timestamp", result.startedAt().toString());
+    }
+
+    /** Sets the counts of {@code suite} from its test cases. */
+    static void countTestCases(Element suite) {
+        Map.of("tests", "testcase", "failures", "failure", "errors", "error", "skipped", "skipped")
+                .forEach((attribute, tag) -> suite.setAttribute(
+                        attribute,
+                        Integer.toString(suite.getElementsByTagName(tag).getLength())));
+    }
+
+    private static String formatSeconds(long durationMs) {
+        return BigDecimal.valueOf(durationMs, 3).toPlainString();
     }
 
     private static void addAbsentFinding(Element suite, Report.AbsentFinding absent) {

@@ -60,6 +60,7 @@ public final class MarkdownReport {
         CampaignResult result = report.result();
         lines.add("# " + escapeText(report.describeVerdict()));
         lines.add("");
+        report.describeAcceptanceEffects().forEach(effect -> addItem("Build", effect));
         report.listWarnings().forEach(warning -> addItem("Warning", warning));
         addItem("Target", result.scope().target());
         ResultFacts.listFacts(result)

@@ -19,7 +19,7 @@ public record ServiceMap(List<Service> services, long failingSetCount, int unatt
      * @param failingSetCount the minimal failing sets with a fault at the service
      * @param findingIds the findings that have such a set
      * @param removedFindingIds the findings whose every minimal set has a fault at the service
-     * @param originFindingIds the findings whose cause lies in the service's own code
+     * @param originFindingIds the findings of the problems whose change is made in the service
      */
     public record Service(
             String name,

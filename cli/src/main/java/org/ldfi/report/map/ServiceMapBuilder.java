@@ -107,7 +107,7 @@ public final class ServiceMapBuilder {
         getTally(service).isInScope = true;
     }
 
-    /** Records that the cause of a finding lies in the code of {@code service}. */
+    /** Records that a finding's problem is fixed in the code of {@code service}. */
     public void addOrigin(String service, String findingId) {
         getTally(service).originFindingIds.add(findingId);
     }

@@ -3,6 +3,7 @@ package org.ldfi.report.parts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.commons.text.StringEscapeUtils.escapeHtml4;
 
+import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -12,18 +13,21 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import org.ldfi.report.format.CombinedJUnitReport;
 import org.ldfi.report.format.MarkdownReport;
+import org.ldfi.report.owner.OwnerSummary;
 import org.ldfi.report.problem.Problem;
 import org.ldfi.report.store.AtomicFiles;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.report.store.Verdict;
 import org.ldfi.report.store.VersionedJson;
+import org.ldfi.report.text.Formats;
 
 /** Writes the files beside the manifest of a campaign with several parts. They link to the parts' own reports. */
 public final class PartsReports {
     private static final List<String> PROBLEM_HEADER =
             List.of("problem", "what goes wrong", "change", "parts", "example");
     private static final List<String> PART_HEADER = List.of("part", "owner", "verdict", "since the baseline");
+    private static final List<String> TEAM_HEADER = List.of("team", "problems", "services");
     private static final int MAX_MARKDOWN_PART_COUNT = 50;
     private static final String PAGE = """
             <!DOCTYPE html>
@@ -40,12 +44,15 @@ public final class PartsReports {
             table { border-collapse: collapse; width: 100%%; }
             th, td { border-bottom: 1px solid #8884; padding: 6px 12px 6px 0; text-align: left; vertical-align: top; }
             td:first-child { white-space: nowrap; }
+            .owner:not(:target), body:has(.owner:target) > main { display: none; }
+            .owner { scroll-margin-top: 100vh; }
             </style>
             </head>
             <body>
             <h1>%s</h1>
             <ul>%s</ul>
-            %s%s</body>
+            <main>%s%s%s</main>
+            %s</body>
             </html>
             """;
 
@@ -59,7 +66,9 @@ public final class PartsReports {
         VersionedJson.writeDocument(directory.getResultFile(), result);
         AtomicFiles.write(
                 path.resolve(CampaignDirectory.HTML_FILE),
-                output -> output.write(formatHtml(result).getBytes(UTF_8)));
+                output -> output.write(
+                        formatHtml(result, OwnerSummary.collectSummaries(PartsDirectory.listCampaigns(path)))
+                                .getBytes(UTF_8)));
         AtomicFiles.write(
                 path.resolve(CampaignDirectory.MARKDOWN_FILE),
                 output -> MarkdownReport.writeOverview(
@@ -134,12 +143,63 @@ public final class PartsReports {
         return PartsDirectory.PARTS_DIRECTORY + "/" + partName + "/" + CampaignDirectory.HTML_FILE;
     }
 
-    private static String formatHtml(PartsResult result) {
+    private static String formatHtml(PartsResult result, Map<String, OwnerSummary> owners) {
         return PAGE.formatted(
                 escapeHtml4(result.summary()),
                 wrapTexts("li", listNotes(result)),
                 formatTable("Problems", PROBLEM_HEADER, listProblemRows(result)),
-                formatTable("Parts", PART_HEADER, listPartRows(result)));
+                formatTable(
+                        "Teams",
+                        TEAM_HEADER,
+                        owners.entrySet().stream()
+                                .filter(entry -> entry.getValue().isTeam())
+                                .map(entry -> new Row(
+                                        formatOwnerLink(entry.getKey()),
+                                        List.of(
+                                                entry.getKey(),
+                                                Integer.toString(entry.getValue()
+                                                        .listProblems()
+                                                        .size()),
+                                                String.join(
+                                                        ", ", entry.getValue().getServices()))))
+                                .toList()),
+                formatTable("Parts", PART_HEADER, listPartRows(result)),
+                owners.entrySet().stream()
+                        .map(entry -> formatOwner(entry.getKey(), entry.getValue()))
+                        .collect(Collectors.joining()));
+    }
+
+    /** Returns the section that replaces the page's tables while the address names it. */
+    private static String formatOwner(String name, OwnerSummary owner) {
+        List<Row> problemRows = owner.listProblems().stream()
+                .map(owned -> new Row(
+                        formatLink(getPartName(owned.directories().get(0))) + formatOwnerLink(name),
+                        List.of(
+                                owned.problem().id() + (owned.problem().accepted() ? " (accepted)" : ""),
+                                owned.problem().title() + ".",
+                                owned.problem().change(),
+                                owned.directories().stream()
+                                        .map(PartsReports::getPartName)
+                                        .collect(Collectors.joining(", ")))))
+                .toList();
+        List<Row> statusRows = owner.getComparisons().entrySet().stream()
+                .map(entry -> new Row(
+                        formatLink(getPartName(entry.getKey())) + formatOwnerLink(name),
+                        List.of(getPartName(entry.getKey()), entry.getValue().describeCounts())))
+                .toList();
+        return "<section class=\"owner\" id=\"owner-" + escapeHtml4(name) + "\"><h2>" + escapeHtml4(name) + " has "
+                + Formats.formatCount(problemRows.size(), "problem")
+                + "</h2><p>The verdict above is that of the <a href=\"#\">whole report</a>.</p>\n"
+                + formatTable("Problems", PROBLEM_HEADER.subList(0, PROBLEM_HEADER.indexOf("example")), problemRows)
+                + formatTable("Since the baseline", List.of("part", "findings"), statusRows) + "</section>\n";
+    }
+
+    private static String getPartName(CampaignDirectory partDirectory) {
+        return String.valueOf(partDirectory.getPath().getFileName());
+    }
+
+    private static String formatOwnerLink(String name) {
+        return "#owner-" + URLEncoder.encode(name, UTF_8).replace("+", "%20");
     }
 
     private static String formatTable(String title, List<String> header, List<Row> rows) {

@@ -36,7 +36,7 @@ public record Problem(
     /** The number of problems that the terminal, summary.md and the first screen of report.html show. */
     public static final int TOP_COUNT = 10;
 
-    static final Comparator<Problem> RANK_ORDER = Comparator.comparing(Problem::accepted)
+    public static final Comparator<Problem> RANK_ORDER = Comparator.comparing(Problem::accepted)
             .thenComparing(problem -> !problem.brokenInvariant())
             .thenComparingInt(Problem::faultCount)
             .thenComparingInt(problem -> -problem.affectedRequestCount())

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -103,6 +104,25 @@ public final class ProblemGroups {
                 .toList();
     }
 
+    /** Returns, by problem id, the findings that {@code earlierFiles} or their own causes put in that problem and that are now in another. */
+    public Map<String, List<String>> collectFormerProblems(List<ProblemFile> earlierFiles) {
+        Map<String, String> problemIdsByFindingId = allFindings.stream()
+                .collect(Collectors.toMap(
+                        FindingRecord::id, finding -> getKey(finding).computeId()));
+        return Stream.concat(
+                        earlierFiles.stream().flatMap(ProblemFile::streamMemberships),
+                        allFindings.stream()
+                                .flatMap(finding ->
+                                        listProblemIds(finding).stream().map(id -> Map.entry(id, finding.id()))))
+                .filter(entry -> !problemIdsByFindingId
+                        .getOrDefault(entry.getValue(), entry.getKey())
+                        .equals(entry.getKey()))
+                .distinct()
+                .sorted(Map.Entry.comparingByValue())
+                .collect(Collectors.groupingBy(
+                        Map.Entry::getKey, TreeMap::new, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+    }
+
     /** Returns the id that releases before 0.4.0 gave the problem of {@code cause}, whatever the client's result. */
     public static String computeFormerProblemId(Cause cause) {
         return ProblemKey.of(cause.refine(cause.service(), CommandTables.removeTables(cause), cause.mechanism()))
@@ -173,7 +193,7 @@ public final class ProblemGroups {
         return Objects.requireNonNull(ownKeysByFindingId.get(finding.id()));
     }
 
-    private ProblemKey getKey(FindingRecord finding) {
+    ProblemKey getKey(FindingRecord finding) {
         // An exceeded maximum is a problem of its own, unless another finding reports that counter.
         if (ExceededMaximum.findCounter(finding.cause().mechanism()).isPresent()
                 && findCounterFinding(finding, allFindings).isEmpty()) {

@@ -4,8 +4,10 @@ import static org.ldfi.report.text.Formats.formatCount;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.ldfi.lineage.FailurePath;
 import org.ldfi.model.Cause;
 import org.ldfi.model.FaultKind;
@@ -24,6 +26,9 @@ import org.ldfi.report.text.ResultText;
 record ProblemText(ProblemKey key, List<FindingRecord> findings, Diagnosis diagnosis) {
     /** A title with more names than this does not fit one line. The change names them all. */
     private static final int MAX_TITLE_NAME_COUNT = 2;
+
+    private static final Set<FaultKind> ERROR_KINDS =
+            Set.of(FaultKind.ERROR, FaultKind.STATUS, FaultKind.SERVICE_ERROR);
 
     /** Returns whether the call of {@code finding} succeeded, but only after its timeout. */
     static boolean isLateAnswer(FindingRecord finding) {
@@ -73,12 +78,14 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Diagnosis diagn
             case PROCESS_EXIT -> "Catch the error that ends the process when " + describeFirstFaults() + ".";
             case MISSING_TIMEOUT -> location + "set a timeout on " + formatCalls(listCalls(finding -> true)) + ".";
             case NO_FAILOVER -> location + "retry " + formatCalls(listCalls(finding -> true)) + " on another replica.";
-            case UNHANDLED_CALLS -> location + describeCallChanges();
+            case UNHANDLED_CALLS ->
+                describePlacementChange()
+                                .map(change -> change + " Or, in " + getServiceName() + ", ")
+                                .orElse(location)
+                        + describeCallChanges();
             case COUNTER_LIMIT ->
                 "Raise the limit of " + key.subject() + ", or give each call that shares it a counter of its own.";
-            case TOO_MANY_ATTEMPTS ->
-                "Limit the calls that lead to " + key.subject()
-                        + ": retry in only one layer, or add a retry budget or a bulkhead.";
+            case TOO_MANY_ATTEMPTS -> describeLoadChange("calls to " + key.subject());
             case SLOW_RESPONSE ->
                 "Shorten the timeouts and retries, or add a deadline, for the case that " + describeFirstFaults() + ".";
             case FULL_BULKHEAD ->
@@ -101,11 +108,65 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Diagnosis diagn
         Set<String> countingServices = diagnosis.findCountingServices();
         String location =
                 countingServices.isEmpty() ? "" : " in " + WordLists.joinWords(List.copyOf(countingServices), "and");
-        return isBelowMinimum()
-                ? "Retry the call that adds to " + key.subject() + location
-                        + " until it succeeds, or fail the request without it."
-                : "Make the step that adds to " + key.subject() + location
-                        + " idempotent, so that a second attempt does not add again.";
+        String step = "the step that adds to " + key.subject() + location;
+        if (isBelowMinimum()) {
+            return "Retry the call that adds to " + key.subject() + location
+                    + " until it succeeds, or fail the request without it.";
+        }
+        if (hasMaximum(0)) {
+            return "Keep the request from reaching " + step + " when " + describeFirstFaults() + ".";
+        }
+        // A maximum of 1 forbids a duplicate. A higher one bounds load, unless a lost response repeats an addition.
+        boolean isDuplicate = hasMaximum(1)
+                ? countingServices.isEmpty()
+                        || diagnosis.streamNodes().anyMatch(node -> node.isRetry() || hasFaultAfterAddition(node))
+                : diagnosis.streamNodes().anyMatch(ProblemText::hasFaultAfterAddition);
+        return isDuplicate
+                ? "Make " + step + " idempotent, so that a second attempt does not add again."
+                : describeLoadChange("runs of " + step);
+    }
+
+    private boolean hasMaximum(int maximum) {
+        return findings.get(0).cause().mechanism().equals(FailurePath.COUNT_AT_LEAST + (maximum + 1));
+    }
+
+    /** Returns whether a call of the failing run added to a counter, and a fault at it then kept its caller from knowing. */
+    private static boolean hasFaultAfterAddition(Diagnosis.Node node) {
+        return !node.faults().isEmpty()
+                && node.streamSubtree()
+                        .anyMatch(other -> other.kind() == Diagnosis.Kind.COUNTER && other.failing() != null);
+    }
+
+    /** @param load what exceeds its bound, as a plural noun phrase */
+    private String describeLoadChange(String load) {
+        List<String> layers = List.copyOf(diagnosis.findRetryingServices());
+        String goal = "To limit the " + load + ", ";
+        if (layers.size() > 1) {
+            return goal + "retry in only one of " + WordLists.joinWords(layers, "and")
+                    + ", or give them one retry budget.";
+        }
+        if (diagnosis.streamNodes().anyMatch(Diagnosis.Node::isRetry)) {
+            return goal + "make fewer attempts in " + (layers.isEmpty() ? "the client" : layers.get(0))
+                    + ", or add a retry budget.";
+        }
+        return goal + (diagnosis.root() == null ? "retry in only one layer, " : "")
+                + "let concurrent callers share one call, or add a bulkhead, for the case that " + describeFirstFaults()
+                + ".";
+    }
+
+    /** Returns the change to the placement of replicas, if every finding needs the outage of a zone or a host. */
+    private Optional<String> describePlacementChange() {
+        return Stream.of(FaultKind.ZONE_OUTAGE, FaultKind.HOST_OUTAGE)
+                .filter(kind -> hasFaultInEveryFinding(Set.of(kind)))
+                .map(kind -> "Spread the replicas over more " + (kind == FaultKind.ZONE_OUTAGE ? "zones" : "hosts")
+                        + ", so that enough remain when " + describeFirstFaults() + ".")
+                .findFirst();
+    }
+
+    private boolean hasFaultInEveryFinding(Set<FaultKind> kinds) {
+        return findings.stream()
+                .allMatch(
+                        finding -> finding.faults().faults().stream().anyMatch(fault -> kinds.contains(fault.kind())));
     }
 
     private String describeCheckChange(String location) {
@@ -134,7 +195,10 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Diagnosis diagn
             clauses.add(
                     isClient()
                             ? "retry " + formatCalls(failedCalls) + " on another replica, or fall back"
-                            : "add a fallback or a degraded answer for " + formatCalls(failedCalls));
+                            : "add a fallback or a degraded answer for " + formatCalls(failedCalls)
+                                    + (hasFaultInEveryFinding(ERROR_KINDS)
+                                            ? " that also applies to an error response"
+                                            : ""));
         }
         if (!lateCalls.isEmpty()) {
             clauses.add("raise the timeout of " + formatCalls(lateCalls)

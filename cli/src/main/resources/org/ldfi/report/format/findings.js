@@ -88,7 +88,14 @@ function renderShare(text, share) {
     createElement('span.meter', {}, createElement('i', {style: `width: ${100 * share}%`})));
 }
 
-function renderFinding(entry) {
+function describeAcceptance({accepted, acceptance}, expiredAcceptances) {
+  if (accepted) {
+    return 'accepted';
+  }
+  return expiredAcceptances.some(({id}) => id === acceptance.id) ? 'acceptance expired' : 'not accepted';
+}
+
+function renderFinding(entry, report) {
   const {finding} = entry;
   return createElement(`details.finding.${entry.accepted ? 'accepted' : ''}`, {id: FINDING_ANCHOR_PREFIX + finding.id},
     createElement('summary', {},
@@ -98,7 +105,7 @@ function renderFinding(entry) {
         createElement('span.subtitle', {},
           entry.change && renderStatus(entry.change),
           entry.acceptance && createElement(`span.badge.${entry.accepted ? 'neutral' : 'impaired'}`, {},
-            entry.accepted ? 'accepted' : 'acceptance expired'),
+            describeAcceptance(entry, report.expired_acceptances)),
           finding.kind === 'missing-evidence' && createElement('span.badge.impaired', {}, 'missing evidence'),
           createElement('code', {}, finding.id),
           createElement('span', {}, entry.title))),

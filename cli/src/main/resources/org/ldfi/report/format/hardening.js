@@ -55,7 +55,7 @@ function renderHardening(services, report, navigationState) {
   };
   setExpanded(false);
   navigationState.addView('hardening', {getState: () => isExpanded, restoreState: setExpanded, revealAnchor: () => false});
-  return createElement('div.card.hardening', {},
+  return createElement('div.card.data-table.hardening', {},
     createElement('table', {},
       createElement('thead', {}, createElement('tr', {}, HARDENING_HEADERS.map(header => createElement('th', {}, header)))),
       createElement('tbody', {}, rows)),

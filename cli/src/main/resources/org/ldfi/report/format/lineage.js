@@ -121,6 +121,7 @@ function renderLineage(diagnosis) {
     createSvgElement('svg', {
       width,
       height,
+      viewBox: `0 0 ${width} ${height}`,
       role: 'img',
       'aria-label': 'Dependency graph; the timeline below has the same spans as text',
     }, boxes.slice(1).map(renderEdge), boxes.map(renderBox)));

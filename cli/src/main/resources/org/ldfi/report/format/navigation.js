@@ -1,4 +1,4 @@
-// Keeps the address and the browser's history in step with the page. The address names one problem, finding, service or section,
+// Keeps the address and the browser's history in step with the page. The address names one owner, problem, finding, service or section,
 // so that it can be shared. Each history entry also holds the open findings, the selected service and the scroll position.
 /* exported NavigationState */
 
@@ -8,6 +8,8 @@ class NavigationState {
   constructor() {
     /** Each view has getState(), restoreState(state), and revealAnchor(anchor), which returns whether it has the anchor. */
     this.viewsByName = new Map();
+    /** If set, the address names it whatever else is open. */
+    this.fixedAnchor = null;
   }
 
   addView(name, view) {
@@ -34,7 +36,8 @@ class NavigationState {
   /** Stores the page's state in the current history entry. An empty `anchor` removes the address's fragment. */
   saveState(anchor = this.getAnchor()) {
     const views = Object.fromEntries([...this.viewsByName].map(([name, view]) => [name, view.getState()]));
-    const url = location.href.split('#')[0] + (anchor === '' ? '' : `#${encodeURIComponent(anchor)}`);
+    const fragment = encodeURIComponent(this.fixedAnchor ?? anchor);
+    const url = location.href.split('#')[0] + (fragment === '' ? '' : `#${fragment}`);
     history.replaceState({views, scrollY}, '', url);
   }
 
@@ -54,13 +57,20 @@ class NavigationState {
       return;
     }
     event.preventDefault();
+    this.openAnchor(link.hash);
+  }
+
+  /** Adds a history entry for `fragment`, which starts with `#`. */
+  openAnchor(fragment) {
     this.saveState();
-    history.pushState(null, '', link.hash);
+    history.pushState(null, '', fragment);
     this.revealAnchor(this.getAnchor());
   }
 
   revealAnchor(anchor) {
-    if (anchor !== '' && ![...this.viewsByName.values()].some(view => view.revealAnchor(anchor))) {
+    if (anchor === '') {
+      this.viewsByName.get('owner').restoreState(null);
+    } else if (![...this.viewsByName.values()].some(view => view.revealAnchor(anchor))) {
       const section = document.getElementById(anchor);
       section?.scrollIntoView();
       section?.querySelector('h2')?.focus({preventScroll: true});

@@ -1,21 +1,30 @@
 // The verdict with its scope, and the assembly of the page.
-/* global NavigationState, ProblemListView, createElement, createFieldList, createSection, formatCount, formatNumber, renderProgress,
-   renderServices, renderTerms */
+/* global NavigationState, OwnerFilterView, ProblemListView, createElement, createFieldList, createSection, formatCount, formatNumber,
+   renderDependencies, renderProgress, renderServices, renderTerms */
 
 function renderStatistic(value, label, tone) {
   return createElement(`div.statistic.${tone}`, {}, createElement('b', {}, formatNumber(value)), createElement('span', {}, label));
 }
 
-function renderStatistics({absent_findings: absentFindings, comparison, entries, problems, result}) {
-  const acceptedCount = [...entries, ...absentFindings].filter(item => item.accepted).length;
-  const countChanges = status => comparison.changes.filter(change => change.status === status).length;
+/** Counts the statuses of the findings whose id `isSelected` accepts. */
+function renderStatistics({absent_findings: absentFindings, comparison, entries, passes_with_acceptances: isAccepted}, isSelected) {
+  const acceptedCount = [...entries, ...absentFindings].filter(item => item.accepted && isSelected((item.change ?? item).finding.id)).length;
+  const countChanges = status => comparison.changes.filter(change => change.status === status && isSelected(change.finding.id)).length;
   const statuses = comparison === null ? {} : {new: 'bad', worse: 'bad', ongoing: 'bad', unknown: 'impaired', resolved: 'good'};
-  return createElement('div.statistics', {},
-    problems.length > 0 && renderStatistic(problems.length, problems.length === 1 ? 'problem' : 'problems', ''),
+  return [
     Object.entries(statuses)
       .filter(([status]) => !['worse', 'unknown'].includes(status) || countChanges(status) > 0)
-      .map(([status, tone]) => renderStatistic(countChanges(status), status, countChanges(status) > 0 ? tone : '')),
+      .map(([status, tone]) =>
+        renderStatistic(countChanges(status), status, countChanges(status) > 0 && !(isAccepted && tone === 'bad') ? tone : '')),
     acceptedCount > 0 && renderStatistic(acceptedCount, 'accepted', ''),
+  ];
+}
+
+function renderTotals(report) {
+  const {problems, result} = report;
+  return createElement('div.statistics', {},
+    problems.length > 0 && renderStatistic(problems.length, problems.length === 1 ? 'problem' : 'problems', ''),
+    renderStatistics(report, () => true),
     renderStatistic(result.experiment_count, result.experiment_count === 1 ? 'experiment' : 'experiments', ''));
 }
 
@@ -32,7 +41,10 @@ function formatInstant(instant) {
   return `${instant.slice(0, 10)} ${instant.slice(11, 16)} UTC`;
 }
 
-function getVerdictTone({result, still_failing_count: stillFailingCount, verdict_text: verdictText}) {
+function getVerdictTone({result, still_failing_count: stillFailingCount, verdict_text: verdictText, passes_with_acceptances: isAccepted}) {
+  if (isAccepted) {
+    return 'neutral';
+  }
   if (result.verdict === 'bugs-found' || stillFailingCount > 0) {
     return 'bad';
   }
@@ -62,11 +74,14 @@ function renderVerdict(report) {
   return createElement(`section.card.verdict.${getVerdictTone(report)}`, {id: 'verdict'},
     createElement('div.verdict-head', {},
       createElement('h1', {},
-        createElement('span.verdict-name', {}, report.verdict_text.slice(0, separatorIndex)),
+        createElement('span.verdict-name', {}, report.verdict_text.slice(0, separatorIndex), report.passes_with_acceptances && ', ALL ACCEPTED'),
         report.verdict_text.slice(separatorIndex + 1)),
       warnings.length > leadingCount
         && createElement('a.badge.impaired', {href: '#scope'}, formatCount(warnings.length - leadingCount, 'warning')),
-      renderStatistics(report)),
+      renderTotals(report)),
+    report.problems.length > 0 && createElement('p.fault-scope', {},
+      `Faults: ${report.facts.find(({label}) => label === 'faults').lines.join('; ')}.`),
+    report.acceptance_effects.map(text => createElement(`p.callout.acceptance-effect.${report.passes_with_acceptances ? 'good' : 'bad'}`, {}, text)),
     warnings.slice(0, leadingCount).map(renderWarning),
     report.problems.length === 0 && createElement('div.scope', {}, createFieldList(describeScope(report))));
 }
@@ -91,24 +106,27 @@ function renderLearnedModels({learned_models: models}) {
 function renderPage(report) {
   const {result} = report;
   const navigationState = new NavigationState();
+  const owners = new OwnerFilterView(report, navigationState);
   const problems = new ProblemListView(report, navigationState);
   const sections = [
     ...problems.renderSections(),
     renderScope(report),
+    renderDependencies(report, navigationState),
     renderServices(report, navigationState),
     renderLearnedModels(report),
     renderProgress(report),
     renderTerms(report),
   ].filter(Boolean);
-  document.title = `${report.verdict_text} · ldfi`;
+  document.title = `${report.passes_with_acceptances ? 'All accepted · ' : ''}${report.verdict_text} · ldfi`;
   document.body.append(
     createElement('header.masthead', {}, createElement('div', {},
       createElement('b', {}, 'ldfi'),
       createElement('span.target', {title: result.scope.target}, result.scope.target),
       createElement('span.muted', {}, `${formatInstant(result.started_at)} · ${report.duration_text}`),
       createElement('nav', {}, sections.map(section =>
-        createElement('a', {href: `#${section.id}`}, section.querySelector('h2').textContent))))),
-    createElement('main', {}, renderVerdict(report), sections));
+        createElement('a', {href: `#${section.id}`}, section.querySelector('h2').textContent))),
+      owners.picker)),
+    createElement('main', {}, renderVerdict(report), owners.banner, sections));
   navigationState.startListening();
 }
 

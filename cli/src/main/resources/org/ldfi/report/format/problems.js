@@ -1,16 +1,29 @@
 // The ranked list of problems, each of which opens to its findings. A finding's body is built when it is first opened.
 /* global FINDING_ANCHOR_PREFIX, createElement, createSection, formatCount, renderAbsentFinding, renderFinding, renderFindingBody,
    renderShare, renderSize, scrollToCause */
-/* exported ProblemListView */
+/* exported PROBLEM_ANCHOR_PREFIX, ProblemListView */
 
 const PROBLEM_ANCHOR_PREFIX = 'problem-';
 
 function isNewEntry(entry) {
-  return entry.change?.status === 'new' && !entry.accepted;
+  return ['new', 'worse'].includes(entry.change?.status) && !entry.accepted;
 }
 
-function renderProblem(problem, entries, findingElements) {
-  const newCount = entries.filter(isNewEntry).length;
+function renderChangeBadge(status, entries) {
+  const count = entries.filter(entry => isNewEntry(entry) && entry.change.status === status).length;
+  return count > 0 && createElement('span.badge.bad', {}, count === entries.length ? status : `${count} ${status}`);
+}
+
+/** A failure without faults has an id of its own, and that of its problem does not accept it. */
+function renderAcceptanceHint(problem, entries) {
+  const faultFreeIds = entries.map(entry => entry.fault_free_id).filter(Boolean);
+  const ids = faultFreeIds.length < entries.length ? [problem.id, ...faultFreeIds] : faultFreeIds;
+  return createElement('p.muted', {}, 'To accept all findings of this problem, run ',
+    ids.map((id, index) => [index > 0 && ' and ', createElement('code', {}, `ldfi accept DIR ${id} --accepted FILE`)]), '.');
+}
+
+function renderProblem(problem, entries, findingElements, report) {
+  const teams = report.owners.filter(owner => owner.team && owner.problem_ids.includes(problem.id));
   return createElement(`details.problem.${problem.accepted ? 'accepted' : ''}`, {id: PROBLEM_ANCHOR_PREFIX + problem.id},
     createElement('summary', {},
       renderSize(problem.fault_count),
@@ -18,15 +31,17 @@ function renderProblem(problem, entries, findingElements) {
         createElement('span.title', {},
           createElement('span.sentence', {}, problem.title),
           problem.broken_invariant && createElement('span.badge.solid.bad', {}, 'broken invariant'),
-          newCount > 0 && createElement('span.badge.bad', {}, newCount === entries.length ? 'new' : `${newCount} new`),
+          ['new', 'worse'].map(status => renderChangeBadge(status, entries)),
+          entries.some(entry => !entry.accepted && report.expired_acceptances.some(({id}) => id === entry.acceptance?.id))
+            && createElement('span.badge.bad', {}, 'acceptance expired'),
+          teams.map(({name}) => createElement('span.badge.accent', {}, name)),
           problem.accepted && createElement('span.badge.neutral', {}, 'accepted')),
         createElement('span.change', {}, problem.change)),
       createElement('span.finding-count', {}, formatCount(entries.length, 'finding')),
       renderShare(problem.share_text, problem.request_share)),
     createElement('div.problem-body', {},
       findingElements,
-      createElement('p.muted', {}, 'To accept all findings of this problem, put ', createElement('code', {}, problem.id),
-        ' in the file for --accepted.')));
+      renderAcceptanceHint(problem, entries)));
 }
 
 class ProblemListView {
@@ -55,8 +70,9 @@ class ProblemListView {
 
   addProblem(problem, rank, entries) {
     const findingElements = entries.map(entry =>
-      this.addItem(renderFinding(entry), {entry, problemAnchor: PROBLEM_ANCHOR_PREFIX + problem.id}));
-    const row = this.addItem(renderProblem(problem, entries, findingElements), {findingAnchors: findingElements.map(({id}) => id)});
+      this.addItem(renderFinding(entry, this.report), {entry, problemAnchor: PROBLEM_ANCHOR_PREFIX + problem.id}));
+    const row = this.addItem(renderProblem(problem, entries, findingElements, this.report),
+      {findingAnchors: findingElements.map(({id}) => id)});
     if (rank >= this.report.top_problem_count && !entries.some(isNewEntry)) {
       this.extraRows.push(row);
     }
@@ -96,7 +112,7 @@ class ProblemListView {
 
   setExpanded(isExpanded) {
     this.isExpanded = isExpanded;
-    this.extraRows.forEach(row => row.toggleAttribute('hidden', !isExpanded));
+    this.extraRows.forEach(row => row.classList.toggle('collapsed', !isExpanded));
     this.toggle.textContent = isExpanded ? 'Show fewer' : `Show all ${formatCount(this.rows.length, 'problem')}`;
   }
 
@@ -116,10 +132,18 @@ class ProblemListView {
     if (!anchor.startsWith(FINDING_ANCHOR_PREFIX) && !anchor.startsWith(PROBLEM_ANCHOR_PREFIX)) {
       return false;
     }
+    const movedIds = this.report.former_problems[anchor.slice(PROBLEM_ANCHOR_PREFIX.length)];
+    if (!this.itemsByAnchor.has(anchor) && Array.isArray(movedIds)) {
+      const {element, problemAnchor} = this.itemsByAnchor.get(FINDING_ANCHOR_PREFIX + movedIds[0]);
+      this.revealAnchor(element.id);
+      element.querySelector('.finding-body').prepend(createElement('p.callout.unknown-finding', {},
+        `This finding has moved from ${anchor.replace('-', ' ')} to ${problemAnchor.replace('-', ' ')}.`));
+      return true;
+    }
     if (this.itemsByAnchor.has(anchor)) {
       const {problemAnchor = anchor} = this.itemsByAnchor.get(anchor);
       const {element: row, findingAnchors} = this.itemsByAnchor.get(problemAnchor);
-      this.setExpanded(this.isExpanded || row.hidden);
+      this.setExpanded(this.isExpanded || row.classList.contains('collapsed'));
       [problemAnchor, ...findingAnchors.length === 1 ? findingAnchors : [], anchor].forEach(each => this.setOpen(each, true));
     }
     const earlier = this.report.absent_findings.find(absent => absent.problem_ids.some(id => PROBLEM_ANCHOR_PREFIX + id === anchor));

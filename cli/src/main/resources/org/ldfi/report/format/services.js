@@ -1,6 +1,6 @@
 // The map of services, one row for each call depth, with the details of the selected service.
 /* global createElement, createFieldList, createFindingLinks, createSection, createSvgElement, formatCount, formatNumber,
-   renderHardening */
+   formatOwnerLink, renderHardening */
 /* exported renderServices, getTileClasses */
 
 /** Above this many services, those in no failing set are drawn without their names. */
@@ -39,6 +39,7 @@ function groupBy(items, getKey) {
 class ServiceMapView {
   constructor(report, navigationState) {
     this.entries = report.entries;
+    this.problems = report.problems;
     this.navigationState = navigationState;
     this.services = report.service_map.services
       .map(service => ({...service, tolerance: classifyTolerance(service, report.result)}))
@@ -135,17 +136,20 @@ class ServiceMapView {
   }
 
   renderDetails(service) {
-    const createLinks = ids => createFindingLinks(ids, this.entries, entry => entry.sentence);
+    // One link for each problem, to the first of its findings among `ids`.
+    const createLinks = (ids, getText) => this.problems.flatMap(problem =>
+      createFindingLinks([problem.finding_ids.find(id => ids.includes(id))], this.entries, entry => getText(problem, entry)));
     return [
       createElement('header', {},
         createElement('h3', {}, service.name),
         createElement('button.action', {type: 'button', click: () => this.closeDetails()}, 'Close')),
       createFieldList([
         ['Tolerates', service.tolerance.text],
-        ['Its code causes', createLinks(service.origin_finding_ids)],
-        ['Its faults trigger', createLinks(service.finding_ids)],
+        ['Changes in it', createLinks(service.origin_finding_ids, problem => problem.change)],
+        ['Its faults trigger', createLinks(service.finding_ids, (problem, entry) => entry.sentence)],
         ['Called by', this.listCallers(service).join(', ')],
         ['Calls', service.callees.join(', ')],
+        ['To share', createElement('a.owner-link', {href: formatOwnerLink(service.name)}, 'The report for this service alone')],
       ]),
     ];
   }
@@ -211,7 +215,7 @@ function renderServices(report, navigationState) {
   }
   const view = new ServiceMapView(report, navigationState);
   const description = `${formatCount(map.services.length, 'service')} seen. One tolerates n faults if every failure that `
-    + 'involves it takes more than n. Select one for its callers, callees and findings.';
+    + 'involves it takes more than n. Select one for its callers, callees and changes.';
   return createSection('services', 'Services', description,
     map.unattributed_fault_count > 0 && createElement('p.callout', {},
       `No trace shows the callee of ${formatCount(map.unattributed_fault_count, 'fault')} of the failing sets, so the map `

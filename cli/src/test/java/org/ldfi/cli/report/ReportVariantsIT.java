@@ -66,14 +66,26 @@ class ReportVariantsIT extends BrowserTestBase {
                     "  s%d: {endpoints: {get: {steps: [{call: db.get, name: own, timeout_ms: 5}, {call: %s.get, timeout_ms: %d}]}}}\n"
                             .formatted(index, index == 11 ? "db" : "s" + (index + 1), 900 - 50 * index));
         }
-        Run first = campaigns.runMesh("many", mesh.toString(), "--max-faults=1");
+        Run first = campaigns.runMesh(
+                "many",
+                mesh.toString(),
+                "--max-faults=1",
+                "--fault-kinds=crash,drop-request",
+                "--exclude=crash:unused.0");
         manyProblems = first.readProblems();
         Path file = campaigns.writeFile(
                 "known.yaml",
                 "version: 1\naccepted: [{id: %s, reason: known, owner: a, expires: 2999-01-01}]"
                         .formatted(manyProblems.get(0).id()));
         campaigns.runMesh(
-                "accepted", mesh.toString(), "--max-faults=1", "--baseline", first.path(), "--accepted", file);
+                "accepted",
+                mesh.toString(),
+                "--max-faults=1",
+                "--fault-kinds=crash,drop-request",
+                "--baseline",
+                first.path(),
+                "--accepted",
+                file);
     }
 
     @Test
@@ -81,6 +93,9 @@ class ReportVariantsIT extends BrowserTestBase {
         browser.openReport(root.resolve("many"), DESKTOP_WIDTH, "");
         String lastAnchor = "#finding-" + manyProblems.get(12).findingIds().get(0);
 
+        assertThat(browser.isOnScreen(".fault-scope")).isTrue();
+        assertThat(browser.getText(".fault-scope"))
+                .contains("crash, drop-request;", "except crash:unused.0", "not injected: drop-response");
         assertThat(manyProblems.subList(0, 10)).allMatch(problem -> browser.isOnScreen("#problem-" + problem.id()));
         assertThat(browser.findElement("#problem-" + manyProblems.get(10).id()).isDisplayed())
                 .isFalse();
@@ -131,6 +146,17 @@ class ReportVariantsIT extends BrowserTestBase {
         assertThat(browser.getText(".problem")).contains("broken invariant", "In shop,", "idempotency key");
         assertThat(browser.getText(".client-step")).contains("sent POST /checkout?order=", "and got 200");
         assertThat(browser.getText(".timeline")).contains("shop sent POST /charge");
+    }
+
+    @Test
+    void entryServiceOfRealServicesHasItsOwnView() {
+        browser.openReport(root.resolve("services"), DESKTOP_WIDTH, "#service-shop");
+
+        assertThat(browser.getText(".service-details")).contains("In shop,");
+        browser.clickElement(".owner-link");
+
+        assertThat(browser.getText("#problems")).contains("In shop,", "idempotency key");
+        assertThat(browser.getText("#dependency-shop")).contains("not tested");
     }
 
     @Test

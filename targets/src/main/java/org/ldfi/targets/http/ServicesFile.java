@@ -4,7 +4,9 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Request;
 import org.ldfi.targets.build.BuildWatch;
@@ -122,6 +124,18 @@ public record ServicesFile(
             @Nullable String bodyText,
             @Nullable ShellCommand command,
             boolean mayFail) {}
+
+    /** Returns the service that receives the first step of the request. */
+    public String getEntryService() {
+        return steps.get(0).service();
+    }
+
+    /** Returns the number of instances of each service. */
+    public Map<String, Integer> countInstances() {
+        return services.stream()
+                .collect(Collectors.toMap(
+                        Service::name, service -> service.instances().size()));
+    }
 
     Service getService(String name) {
         return services.stream()

@@ -1,0 +1,92 @@
+package org.ldfi.cli.report;
+
+import java.io.PrintWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.mesh.Mesh;
+import org.ldfi.model.InputException;
+import org.ldfi.report.dependency.FlowDependencies;
+import org.ldfi.report.dependency.StoredDependencies;
+import org.ldfi.report.owner.OwnerView;
+import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.StopReason;
+import org.ldfi.report.trace.TargetModel;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.targets.TargetSpec;
+
+/**
+ * Gives the dependencies of the flows of one campaign: measured on a mesh, and otherwise derived from the failing sets. It measures
+ * a flow once for all its parts.
+ */
+final class DirectoryDependencies {
+    /** Keeps the runs for a report to about a second of processor time. */
+    private static final long MAX_QUICK_SPAN_COUNT = 3_000_000;
+
+    private static final String DERIVED = "These rows come from the campaign's failing sets";
+
+    private final Map<Optional<Mesh.Flow>, Optional<FlowDependencies>> measurementsByFlow = new HashMap<>();
+    private final @Nullable PrintWriter err;
+
+    private DirectoryDependencies(@Nullable PrintWriter err) {
+        this.err = err;
+    }
+
+    /** Returns a source that runs nothing on a large mesh or after an incomplete campaign. */
+    static DirectoryDependencies createLimited() {
+        return new DirectoryDependencies(null);
+    }
+
+    /** Returns a source that measures every mesh, and announces a large one on {@code err}. */
+    static DirectoryDependencies createUnlimited(PrintWriter err) {
+        return new DirectoryDependencies(err);
+    }
+
+    /** @param spec the target that {@code directory} pins */
+    synchronized FlowDependencies computeDependencies(CampaignDirectory directory, Optional<TargetSpec> spec) {
+        boolean isComplete = directory.readResult().stopReason() == StopReason.COMPLETE;
+        Optional<Mesh> pinnedMesh = spec.flatMap(TargetModels::findMesh);
+        return pinnedMesh
+                .filter(mesh -> isComplete || err != null)
+                .flatMap(mesh -> measurementsByFlow.computeIfAbsent(
+                        Optional.ofNullable(mesh.flow()),
+                        flow -> measureFlow(mesh, directory.readManifest().options())))
+                .orElseGet(
+                        () -> StoredDependencies.deriveDependencies(
+                                directory,
+                                spec.map(TargetModels::createModel).orElse(TargetModel.UNKNOWN),
+                                ShowCommand.readProblemFile(directory).owners().stream()
+                                        .map(OwnerView::services)
+                                        .flatMap(List::stream)
+                                        .toList(),
+                                pinnedMesh.isPresent()
+                                        ? DERIVED
+                                                + ". 'ldfi report DIR --dependencies' measures every service, with its attempts."
+                                        : DERIVED
+                                                + ", which show neither a degraded answer nor attempts. With 'outage' in --fault-kinds, a campaign tests the loss of each called service."));
+    }
+
+    private Optional<FlowDependencies> measureFlow(Mesh mesh, SearchOptions options) {
+        PrintWriter progress = err;
+        if (progress != null) {
+            return MeshDependencies.measureDependencies(mesh, options, MAX_QUICK_SPAN_COUNT)
+                    .or(() -> {
+                        progress.println("Running every single fault of "
+                                + (mesh.flow() == null
+                                        ? "the mesh"
+                                        : "flow " + mesh.flow().name()) + "; this can take minutes.");
+                        progress.flush();
+                        return MeshDependencies.measureDependencies(mesh, options, Long.MAX_VALUE);
+                    });
+        }
+        try {
+            return MeshDependencies.measureDependencies(mesh, options, MAX_QUICK_SPAN_COUNT);
+        } catch (InputException e) {
+            // A fault outside the campaign's scope exceeds a limit of the emulator. The command that the rows name
+            // reports it.
+            return Optional.empty();
+        }
+    }
+}

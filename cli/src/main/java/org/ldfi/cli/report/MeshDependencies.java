@@ -1,0 +1,228 @@
+package org.ldfi.cli.report;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.lineage.InjectionPoints;
+import org.ldfi.lineage.SpanNames;
+import org.ldfi.mesh.Condition;
+import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.Result;
+import org.ldfi.mesh.emulator.Emulator;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSelector;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.InputException;
+import org.ldfi.model.Request;
+import org.ldfi.model.Span;
+import org.ldfi.model.SpanKind;
+import org.ldfi.model.TargetException;
+import org.ldfi.report.dependency.FlowDependencies;
+import org.ldfi.report.dependency.FlowDependencies.Amplification;
+import org.ldfi.report.dependency.FlowDependencies.Dependency;
+import org.ldfi.report.dependency.FlowDependencies.Loss;
+import org.ldfi.report.text.Formats;
+import org.ldfi.report.trace.TargetModel;
+import org.ldfi.solver.SearchOptions;
+
+/** Measures the dependencies of a mesh's flow: it runs every single fault on one request of each group of equivalent ones. */
+final class MeshDependencies {
+    /** @param loss what the run's outcome would mean after a fault-free {@code ok} */
+    private record Run(Loss loss, Map<String, Integer> attemptCountsByService) {}
+
+    /** A fault-free run that passes, and the faults that it reaches. */
+    private record Baseline(Experiment experiment, Run run, List<Fault> faults) {}
+
+    private static final class Tally {
+        final Map<Loss, Set<String>> faultsByLoss = new TreeMap<>();
+        final Map<Loss, Set<Request>> requestsByLoss = new HashMap<>();
+        Amplification amplification = new Amplification(0, 0, null);
+    }
+
+    private final Mesh mesh;
+    private final Emulator emulator;
+    private final Set<FaultKind> kinds = EnumSet.noneOf(FaultKind.class);
+    /** By the first request of each group. */
+    private final Map<Request, Integer> groupSizes = new LinkedHashMap<>();
+
+    private final Map<String, Tally> talliesByService = new TreeMap<>();
+
+    private MeshDependencies(Mesh mesh, SearchOptions options) {
+        this.mesh = mesh;
+        // A failed export loses the spans that are counted here, and is no failure of the request.
+        this.emulator = new Emulator(mesh.withoutTelemetry());
+        kinds.addAll(mesh.getOfferedKinds().defaults());
+        kinds.add(FaultKind.PARTITION);
+        mesh.getOfferedKinds().kinds().stream()
+                .filter(kind -> kind.getSelector() == FaultSelector.SERVICE)
+                .forEach(kinds::add);
+        Set<SpanKind.AttributeTest> tests = new LinkedHashSet<>();
+        mesh.visitSteps(step -> {
+            if (step.when() instanceof Condition.AttributeIn condition) {
+                tests.add(new SpanKind.AttributeTest(condition.attribute(), condition.values()));
+            }
+        });
+        options.requests().stream()
+                .collect(Collectors.groupingBy(
+                        request -> tests.stream()
+                                .map(test -> test.matches(request))
+                                .toList(),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .values()
+                .forEach(group -> groupSizes.put(group.get(0), group.size()));
+    }
+
+    /**
+     * Returns nothing if the runs would have more than about {@code maxSpanCount} spans.
+     *
+     * @throws InputException if a run exceeds a limit of the emulator
+     */
+    static Optional<FlowDependencies> measureDependencies(Mesh mesh, SearchOptions options, long maxSpanCount) {
+        return new MeshDependencies(mesh, options).measureFlow(options, maxSpanCount);
+    }
+
+    private Optional<FlowDependencies> measureFlow(SearchOptions options, long maxSpanCount) {
+        List<Baseline> baselines = new ArrayList<>();
+        Set<Request> failingRequests = new LinkedHashSet<>();
+        long spanCount = 0;
+        for (Request request : groupSizes.keySet()) {
+            for (long seed : options.seeds()) {
+                Experiment experiment = new Experiment(seed, request, FaultSet.EMPTY);
+                Evidence evidence = runExperiment(experiment);
+                List<Fault> faults = List.copyOf(InjectionPoints.collectPoints(
+                        Objects.requireNonNull(EvidenceChecker.checkEvidence(experiment, evidence)
+                                .root()),
+                        kinds,
+                        fault -> true));
+                spanCount += (long) evidence.spans().size() * (faults.size() + 1);
+                if (spanCount > maxSpanCount) {
+                    return Optional.empty();
+                }
+                Run run = summarizeRun(evidence);
+                if (run.loss() == Loss.FAILS) {
+                    failingRequests.add(request);
+                    run.attemptCountsByService()
+                            .keySet()
+                            .forEach(service -> getTally(service).faultsByLoss.put(Loss.NOT_TESTED, Set.of()));
+                } else {
+                    baselines.add(new Baseline(experiment, run, faults));
+                }
+            }
+        }
+        baselines.forEach(this::runFaults);
+        TargetModel model = TargetModels.createModel(mesh);
+        return Optional.of(FlowDependencies.of(
+                model,
+                options.requests().size(),
+                failingRequests.isEmpty()
+                        ? ""
+                        : "No fault ran on " + Formats.formatCount(countRequests(failingRequests), "request")
+                                + ", whose run without faults fails.",
+                talliesByService.keySet().stream()
+                        .map(service -> createDependency(service, model.getService(service)))
+                        .toList()));
+    }
+
+    private void runFaults(Baseline baseline) {
+        Experiment experiment = baseline.experiment();
+        addAttempts(baseline.run(), baseline.run(), "");
+        baseline.faults().parallelStream()
+                .map(fault -> Map.entry(
+                        fault,
+                        summarizeRun(runExperiment(new Experiment(
+                                experiment.seed(), experiment.request(), new FaultSet(List.of(fault)))))))
+                .forEachOrdered(entry -> addRun(baseline, entry.getKey(), entry.getValue()));
+    }
+
+    private void addRun(Baseline baseline, Fault fault, Run run) {
+        addAttempts(baseline.run(), run, fault.getId());
+        if (fault.kind().getSelector() == FaultSelector.SERVICE
+                && run.loss().compareTo(baseline.run().loss()) < 0) {
+            Tally tally = getTally(fault.subject());
+            tally.faultsByLoss
+                    .computeIfAbsent(run.loss(), absent -> new TreeSet<>())
+                    .add(fault.getId());
+            tally.requestsByLoss
+                    .computeIfAbsent(run.loss(), absent -> new LinkedHashSet<>())
+                    .add(baseline.experiment().request());
+        }
+    }
+
+    private void addAttempts(Run faultFreeRun, Run run, String faultId) {
+        run.attemptCountsByService().forEach((service, count) -> {
+            int faultFreeCount = faultFreeRun.attemptCountsByService().getOrDefault(service, 0);
+            Tally tally = getTally(service);
+            tally.amplification = BinaryOperator.maxBy(Amplification.ORDER)
+                    .apply(
+                            tally.amplification,
+                            new Amplification(faultFreeCount, count, count > faultFreeCount ? faultId : null));
+        });
+    }
+
+    private Dependency createDependency(String name, TargetModel.Service service) {
+        Tally tally = getTally(name);
+        Loss loss = tally.faultsByLoss.keySet().stream().findFirst().orElse(Loss.SPARES);
+        return new Dependency(
+                name,
+                service.owner(),
+                service.isCritical(),
+                loss,
+                List.copyOf(tally.faultsByLoss.getOrDefault(loss, Set.of())),
+                countRequests(tally.requestsByLoss.getOrDefault(loss, Set.of())),
+                tally.amplification.attemptCount() > 0 ? tally.amplification : null);
+    }
+
+    private int countRequests(Set<Request> firstRequests) {
+        return firstRequests.stream().mapToInt(groupSizes::get).sum();
+    }
+
+    private Tally getTally(String service) {
+        return talliesByService.computeIfAbsent(service, absent -> new Tally());
+    }
+
+    private Evidence runExperiment(Experiment experiment) {
+        try {
+            return emulator.run(experiment);
+        } catch (TargetException e) {
+            throw new InputException("the run under " + experiment.faults() + " failed: " + e.getMessage(), e);
+        }
+    }
+
+    /** The entry's own result counts, since the mesh may expect or excuse its failure. */
+    private Run summarizeRun(Evidence evidence) {
+        long rootId = evidence.spans().stream()
+                .filter(span -> span.parent() == Span.NO_PARENT)
+                .findFirst()
+                .orElseThrow()
+                .id();
+        Map<String, Integer> attemptCounts = new HashMap<>();
+        String entryResult = Result.OK.getLabel();
+        for (Span span : evidence.spans()) {
+            if (span.kind() instanceof SpanKind.Rpc rpc) {
+                attemptCounts.merge(SpanNames.getServiceName(rpc.instance()), 1, Integer::sum);
+            } else if (span.parent() == rootId
+                    && span.name().equals(mesh.entry().name())) {
+                entryResult = span.result();
+            }
+        }
+        Loss loss = entryResult.equals(Result.DEGRADED.getLabel()) ? Loss.DEGRADES : Loss.FAILS;
+        loss = entryResult.equals(Result.OK.getLabel()) ? Loss.SPARES : loss;
+        return new Run(Boolean.TRUE.equals(evidence.passed()) ? loss : Loss.FAILS, attemptCounts);
+    }
+}
