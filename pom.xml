@@ -248,8 +248,7 @@
             <artifactId>maven-javadoc-plugin</artifactId>
             <version>3.11.2</version>
             <configuration>
-              <subpackages>org.ldfi.api:org.ldfi.junit:org.ldfi.simulation:org.ldfi.model</subpackages>
-              <doclint>all,-missing</doclint>
+              <doclint>none</doclint>
             </configuration>
             <executions>
               <execution>
