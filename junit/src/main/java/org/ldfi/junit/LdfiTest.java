@@ -27,6 +27,9 @@ public @interface LdfiTest {
     /** The seeds of {@link org.ldfi.simulation.CallContext#getRandom}. */
     long[] seeds() default 1;
 
+    /** The kinds to inject. The others are {@code outage}, {@code partition}, {@code hang}, {@code error} and {@code service-error}. */
+    String[] faultKinds() default {"crash", "drop-request", "drop-response"};
+
     /** Globs of the fault ids to leave out, such as {@code crash:database.*}. */
     String[] exclude() default {};
 

@@ -30,11 +30,14 @@ record SimulationCheck(LdfiTest settings, SimulationTarget target) {
         if (!settings.replay().isBlank()) {
             Assumptions.abort("[" + settings.replay() + "] passes; remove 'replay' to search all fault sets");
         }
+        List<FaultKind> kinds =
+                Stream.of(settings.faultKinds()).map(FaultKind::parse).toList();
+        target.checkFaultKinds(kinds);
         LocalResult result = new LocalCampaign(() -> target)
                 .setMaxFaults(settings.maxFaults())
                 .setSeeds(Arrays.stream(settings.seeds()).boxed().toList())
                 .setRequests(parseRequests())
-                .setFilter(new FaultFilter(FaultKind.DEFAULTS, List.of(), List.of(settings.exclude())))
+                .setFilter(new FaultFilter(kinds, List.of(), List.of(settings.exclude())))
                 .setMaxDuration(Duration.ofSeconds(settings.maxDurationSeconds()))
                 .run();
         if (result.verdict() != LocalResult.Verdict.NO_BUG) {

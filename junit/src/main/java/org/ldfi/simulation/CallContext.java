@@ -21,11 +21,12 @@ public final class CallContext {
     private @Nullable RandomGenerator random;
 
     /**
+     * @param service empty in the client
      * @param behaviour determines what a stateless handler does, together with the results of its children
      * @param pathPrefix the path of the enclosing attempt with a slash, or empty in the client
      * @param branchSuffix makes the names of a branch's attempts unique in its handler
      */
-    record Position(String input, String behaviour, String pathPrefix, String branchSuffix) {}
+    record Position(String service, String input, String behaviour, String pathPrefix, String branchSuffix) {}
 
     CallContext(SimulationRun run, SpanNode span, Position position) {
         this.run = run;
@@ -53,8 +54,7 @@ public final class CallContext {
         String callName = service + position.branchSuffix();
         int number = countName(callName);
         SpanNode attempt = run.performAttempt(
-                new SimulationRun.Attempt(
-                        service, input, callName + "@" + number, number, position.pathPrefix(), timeoutMs),
+                new SimulationRun.Attempt(service, input, callName + "@" + number, number, position, timeoutMs),
                 span.endMs,
                 span.stageCount);
         return checkResult(addStage(List.of(attempt)).get(0));
@@ -137,6 +137,7 @@ public final class CallContext {
                 branch,
                 child,
                 new Position(
+                        position.service(),
                         position.input(),
                         behaviour.toString(),
                         position.pathPrefix(),

@@ -5,11 +5,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.AttemptAddress;
+import org.ldfi.model.Destination;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultEffect;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.Span;
 import org.ldfi.model.SpanKind;
 import org.ldfi.simulation.CallContext.Position;
@@ -21,6 +25,9 @@ final class SimulationRun {
 
     private static final String ASSERTION_COUNTER = "failed assertions";
     private static final long LATENCY_MS = 1;
+    /** A destination makes the error of a fault the result {@code error} in unstructured evidence too. No fault uses its delay. */
+    private static final Destination DESTINATION = new Destination(null, null, 1);
+
     private static final int MAX_ATTEMPT_COUNT = 100_000;
 
     final Experiment experiment;
@@ -30,12 +37,11 @@ final class SimulationRun {
     boolean isStructured;
 
     private final Simulation simulation;
-    private final Set<String> faultIds;
     private final Map<String, Integer> countsByCounter = new HashMap<>();
     private int attemptCount;
     private volatile @Nullable InvalidUseError invalidUse;
 
-    record Attempt(String service, String input, String name, int number, String pathPrefix, long timeoutMs) {}
+    record Attempt(String service, String input, String name, int number, Position caller, long timeoutMs) {}
 
     private record Response(String result, @Nullable Throwable failure) {}
 
@@ -52,7 +58,6 @@ final class SimulationRun {
         this.simulation = simulation;
         this.experiment = experiment;
         this.isStructured = simulation.servicesByName.values().stream().allMatch(Simulation.Service::isStateless);
-        this.faultIds = Set.copyOf(experiment.faults().getIds());
     }
 
     /** Runs the client, and then the tests of the counters. */
@@ -62,7 +67,7 @@ final class SimulationRun {
             throw new InvalidUseError("the simulation has no client; call setClient");
         }
         SpanNode root = new SpanNode("run", SpanKind.Internal.PLAIN, 0, 0);
-        CallContext context = new CallContext(this, root, new Position("", "(client)", "", ""));
+        CallContext context = new CallContext(this, root, new Position("", "", "(client)", "", ""));
         Throwable failure = invokeHandler(client, context).failure();
         if (invalidUse != null) {
             throw invalidUse;
@@ -111,28 +116,34 @@ final class SimulationRun {
         int replicaIndex = (attempt.number() - 1) % service.replicas().size();
         String instance = attempt.service() + "." + replicaIndex;
         String behaviour = attempt.service() + ":" + attempt.input().length() + ":" + attempt.input();
-        String path = attempt.pathPrefix() + attempt.name();
+        String path = attempt.caller().pathPrefix() + attempt.name();
+        String callerService = attempt.caller().service();
+        String link = callerService.isEmpty() ? null : callerService + FaultKind.LINK_SEPARATOR + attempt.service();
+        AttemptAddress address = new AttemptAddress(path, instance, attempt.service(), link, null, null);
+        FaultSet faults = experiment.faults();
         SpanNode span = new SpanNode(
                 attempt.name(),
-                new SpanKind.Rpc(instance, attempt.timeoutMs(), LATENCY_MS, behaviour, attempt.service()),
+                new SpanKind.Rpc(instance, attempt.timeoutMs(), LATENCY_MS, behaviour, attempt.service(), DESTINATION),
                 startMs,
                 stage);
         span.result = "timeout";
         span.endMs = startMs + attempt.timeoutMs();
-        if (faultIds.contains("drop-request:" + path)) {
+        if (faults.hasEffect(FaultEffect.REQUEST_LOST, address)) {
             return span;
         }
         SpanNode handler = new SpanNode("handler", SpanKind.Internal.PLAIN, startMs + LATENCY_MS, 0);
-        if (faultIds.contains("crash:" + instance)) {
+        if (faults.hasEffect(FaultEffect.REFUSED, address)) {
             handler.result = "unavailable";
+        } else if (faults.hasEffect(FaultEffect.ERROR_RESPONSE, address)) {
+            handler.result = "error";
         } else {
             span.children.add(handler);
             invokeHandler(
                     service.replicas().get(replicaIndex),
                     handler,
-                    new Position(attempt.input(), behaviour, path + "/", ""));
+                    new Position(attempt.service(), attempt.input(), behaviour, path + "/", ""));
         }
-        if (!faultIds.contains("drop-response:" + path) && handler.endMs + LATENCY_MS <= span.endMs) {
+        if (!faults.hasEffect(FaultEffect.RESPONSE_LOST, address) && handler.endMs + LATENCY_MS <= span.endMs) {
             span.result = handler.result;
             span.endMs = handler.endMs + LATENCY_MS;
         }

@@ -5,12 +5,24 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.InputException;
 import org.ldfi.model.Span;
 import org.ldfi.model.Target;
 
-/** A {@link Simulation} as the target of a campaign. It injects crashes, dropped requests and dropped responses. */
+/** A {@link Simulation} as the target of a campaign. */
 public final class SimulationTarget implements Target {
+    private static final List<FaultKind> FAULT_KINDS = List.of(
+            FaultKind.CRASH,
+            FaultKind.DROP_REQUEST,
+            FaultKind.DROP_RESPONSE,
+            FaultKind.OUTAGE,
+            FaultKind.PARTITION,
+            FaultKind.HANG,
+            FaultKind.ERROR,
+            FaultKind.SERVICE_ERROR);
+
     private final Consumer<Simulation> definition;
 
     /** @param exceptions what the handlers have thrown, innermost first */
@@ -37,12 +49,20 @@ public final class SimulationTarget implements Target {
                 : first.withDefaults(null, describeDifference(first.spans(), secondSpans));
     }
 
+    @Override
+    public void checkFaultKinds(List<FaultKind> kinds) {
+        for (FaultKind kind : kinds) {
+            if (!FAULT_KINDS.contains(kind)) {
+                throw new InputException(
+                        "a simulation does not inject the fault kind " + kind.getLabel() + "; expected one of "
+                                + FAULT_KINDS.stream().map(FaultKind::getLabel).toList());
+            }
+        }
+    }
+
     /** Runs {@code experiment} once, on the calling thread. */
     public Replay replayExperiment(Experiment experiment) {
-        if (!experiment.faults().faults().stream().allMatch(fault -> FaultKind.DEFAULTS.contains(fault.kind()))) {
-            throw new IllegalArgumentException(
-                    "[" + experiment.faults() + "] has another kind than crash, drop-request and drop-response");
-        }
+        checkFaultKinds(experiment.faults().faults().stream().map(Fault::kind).toList());
         Simulation simulation = new Simulation();
         definition.accept(simulation);
         SimulationRun run = new SimulationRun(simulation, experiment);

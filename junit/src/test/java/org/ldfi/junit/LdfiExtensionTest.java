@@ -12,7 +12,13 @@ import org.junit.platform.launcher.TestExecutionListener;
 import org.junit.platform.launcher.TestIdentifier;
 import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
 import org.junit.platform.launcher.core.LauncherFactory;
+import org.ldfi.api.LocalCampaign;
+import org.ldfi.api.LocalResult;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultSet;
 import org.ldfi.simulation.Simulation;
+import org.ldfi.simulation.SimulationTarget;
 
 class LdfiExtensionTest {
     @LdfiTest(exclude = "crash:license.*")
@@ -53,6 +59,28 @@ class LdfiExtensionTest {
         assertThat(runCase("repeatedCharge").getThrowable().orElseThrow())
                 .hasMessageContainingAll(
                         "'charges' exceeds 1 for request {plan=paid}", "replay = \"drop-response:billing@1\"");
+    }
+
+    @Test
+    void eachFaultKindBreaksACallWithoutAFallback() {
+        for (String id : List.of(
+                "outage:store",
+                "partition:front>store",
+                "hang:store.0",
+                "error:front@1/store@1",
+                "service-error:store")) {
+            Fault fault = Fault.parse(id);
+            LocalResult result = new LocalCampaign(() -> new SimulationTarget(simulation -> simulation
+                            .addService("store", 1, context -> "ok")
+                            .addService("front", 1, context -> context.call("store", 10))
+                            .setClient(context -> context.call("front", 50))))
+                    .setFilter(new FaultFilter(List.of(fault.kind()), List.of(id), List.of()))
+                    .run();
+
+            assertThat(result.findings())
+                    .extracting(finding -> finding.experiment().faults())
+                    .containsExactly(FaultSet.of(fault));
+        }
     }
 
     @Test

@@ -7,12 +7,15 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.ldfi.api.LocalCampaign;
 import org.ldfi.api.LocalResult;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
 import org.ldfi.oracle.ExhaustiveSearch;
 import org.ldfi.solver.FailingSet;
@@ -20,6 +23,12 @@ import org.ldfi.solver.FailingSet;
 /** Compares the search with the exhaustive one, on seeded programs with retries, fallbacks, branches, deadlines and hidden state. */
 class RandomProgramsTest {
     private static final int SERVICE_COUNT = 4;
+    private static final FaultFilter ALL_KINDS = new FaultFilter(
+            Stream.of("crash drop-request drop-response outage partition hang error service-error".split(" "))
+                    .map(FaultKind::parse)
+                    .toList(),
+            List.of(),
+            List.of());
 
     static LongStream listSeeds() {
         return LongStream.range(0, Long.getLong("programs.count", 24));
@@ -30,10 +39,12 @@ class RandomProgramsTest {
     void failingSetsEqualThoseOfTheExhaustiveSearch(long seed) {
         SimulationTarget target = new SimulationTarget(simulation -> defineProgram(simulation, seed));
         int maxFaults = seed % 3 == 0 ? 3 : 2;
+        FaultFilter filter = seed % 3 == 1 ? ALL_KINDS : FaultFilter.DEFAULT;
 
         // Without an audit, nothing repairs a wrong prediction.
         LocalResult result = new LocalCampaign(() -> target)
                 .setMaxFaults(maxFaults)
+                .setFilter(filter)
                 .setAuditCount(0)
                 .run();
 
@@ -41,11 +52,12 @@ class RandomProgramsTest {
         assertThat(result.notices())
                 .as("broken promises")
                 .allMatch(notice -> seed % 2 == 1 && notice.contains("structured"));
+        assertThat(result.findings()).allMatch(finding -> finding.judgement().outcome() == Outcome.VIOLATION);
         assertThat(result.failingSets().streamSets().map(FailingSet::faults))
-                .containsExactlyInAnyOrderElementsOf(new ExhaustiveSearch(
-                                () -> target, EvidenceChecker::judgeRun, FaultFilter.DEFAULT, maxFaults, maxFaults, 1)
-                        .findFailingSets(1, Request.EMPTY)
-                        .failingSets());
+                .containsExactlyInAnyOrderElementsOf(
+                        new ExhaustiveSearch(() -> target, EvidenceChecker::judgeRun, filter, maxFaults, maxFaults, 1)
+                                .findFailingSets(1, Request.EMPTY)
+                                .failingSets());
     }
 
     private static void defineProgram(Simulation simulation, long seed) {
