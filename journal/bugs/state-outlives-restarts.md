@@ -6,5 +6,4 @@
 - **Fix.** `FirstStartCalls` keeps the calls of the very first run. If three restarts and a long baseline make fewer calls to a service, that is a coverage gap.
 - **Test.** `RetainedEvidenceIT.aCallThatNoRestartRepeatsIsACoverageGap`.
 - **Cost.** At most one restart for each request whose first run differs, unless that restart lacks the call.
-- **Open.** State that changes no call, or that an earlier campaign left, gives no evidence (`SharedStateIT.aFileOutsideTheScratchDirectoryHidesNoDefect`, an expected failure).
-  `/proc` lists only open files, and a written file may be a log. Undoing all writes needs a private overlay of the file system, which needs privileges and misses database servers. It was not built.
+- **Later.** Cold starts now test the files that change no call; journal/state-outside-scratch.md has the design and what stays open.

@@ -245,7 +245,10 @@ class RealServicesIT extends CampaignTestBase {
                         + formatService("spare", "leaf", 1).replace("replicas:", "stateless: true, replicas:"),
                 "spare, undeclared");
 
-        assertThat(Files.readAllLines(directory.resolve("campaign-starts.log"))).containsOnlyOnce("spare.0");
+        // The whole system starts once more after the cold start that looks for outside files.
+        assertThat(Files.readAllLines(directory.resolve("campaign-starts.log")))
+                .filteredOn("spare.0"::equals)
+                .hasSize(2);
     }
 
     /** A service that the run without faults does not call may still get state from a fallback or from background work. */

@@ -42,8 +42,8 @@ class SharedStateIT extends CampaignTestBase {
 
     /** The entry service needs a cached item under the fault, and keeps it in a file that it opens only briefly. */
     @Test
-    @ExpectedFailure
     void aFileOutsideTheScratchDirectoryHidesNoDefect() throws Exception {
+        ColdStartIT.assumeNamespaces();
         String front = formatVerdictService("front", "log_file_cache")
                 .replace("exec ", "LDFI_SCRATCH_DIRECTORY=" + directory + " exec ");
         String text = Files.readString(writeServices(front + formatService("store", "leaf", 1) + "repeats: 1"));

@@ -77,6 +77,13 @@ public final class BuildWatch {
         this.codeDirectories = codeDirectories;
     }
 
+    /** Returns the existing paths that the commands name, without the directories that unrelated programs share. */
+    public List<Path> findNamedPaths() {
+        return NamedPaths.findPaths(commands).values().stream()
+                .filter(path -> !CodeFiles.isSharedDirectory(path))
+                .toList();
+    }
+
     /** Call it before a process starts. Returns the generation for {@link #confirmStart}. */
     public synchronized int beginStart() {
         if (generation == 0) {

@@ -65,7 +65,7 @@ final class CodeFiles {
                 .map(File::toPath);
     }
 
-    private static boolean isSharedDirectory(Path directory) {
+    static boolean isSharedDirectory(Path directory) {
         return List.of("/", System.getProperty("user.home"), System.getProperty("java.io.tmpdir"))
                 .contains(directory.toString());
     }

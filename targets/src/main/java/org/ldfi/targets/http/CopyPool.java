@@ -11,9 +11,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.InputException;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.state.OutsideFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +36,7 @@ final class CopyPool implements AutoCloseable {
     private final CallNames names;
     private final HttpClient client;
     private final Path revocationFile;
+    private final OutsideFiles outsideFiles;
     private final CopyBudget budget = new CopyBudget();
     private final Map<SystemCopy, Integer> usedSlotsByCopy = new LinkedHashMap<>();
     private final Deque<Thread> waitingThreads = new ArrayDeque<>();
@@ -76,6 +79,9 @@ final class CopyPool implements AutoCloseable {
         this.file = file;
         this.names = names;
         this.client = client;
+        this.outsideFiles = new OutsideFiles(
+                () -> Stream.concat(Stream.of(file.directory()), file.buildWatch().findNamedPaths().stream())
+                        .toList());
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
@@ -212,6 +218,10 @@ final class CopyPool implements AutoCloseable {
         return outsideResources;
     }
 
+    OutsideFiles getOutsideFiles() {
+        return outsideFiles;
+    }
+
     synchronized List<SystemCopy> listCopies() {
         return List.copyOf(usedSlotsByCopy.keySet());
     }
@@ -315,6 +325,7 @@ final class CopyPool implements AutoCloseable {
         return new SystemCopy(
                 file,
                 names,
+                outsideFiles,
                 client,
                 revocationFile,
                 usedSlotsByCopy.isEmpty() || listCopies().get(0).needsPrepare());

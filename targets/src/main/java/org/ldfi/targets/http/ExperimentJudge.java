@@ -155,6 +155,7 @@ final class ExperimentJudge {
                 runs.samples().stream().map(Sample::run).toList();
         Decision decision = runs.decision();
         if (decision.isPass()) {
+            bed.coldStarts.verifyPass(trial, observations);
             knowledge.addReach(experiment, collectReach(experiment, observations, baseline, knowledge.routing));
         }
         if (mode == AnswerMode.UNWATCHED) {
@@ -192,6 +193,7 @@ final class ExperimentJudge {
         if (isWatched) {
             lateWork.watchBaseline(trial, baseline);
         }
+        bed.coldStarts.verifyPass(trial, baseline.runs());
         baseline.runs().forEach(bed.names::publishNames);
         trial.checkCurrent();
         bed.failures.addAnswer(trial.experiment(), true);

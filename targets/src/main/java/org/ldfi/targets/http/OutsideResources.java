@@ -19,6 +19,9 @@ import org.ldfi.targets.external.Descriptors;
 /** Finds, in Linux's {@code /proc}, the databases and files that processes hold open outside their copy of the system. */
 final class OutsideResources {
     private static final Pattern STATELESS_FILE = Pattern.compile("/(proc|sys)/.*|.*/hsperfdata_.*|.*\\.log");
+    /** The C library connects to these for logging and name lookups. */
+    private static final Pattern SYSTEM_SOCKET = Pattern.compile("(/var)?/(run/(systemd|dbus|nscd)|lib/sss)/.*");
+
     static final String CLOSED_SOCKET = "socket:[0]";
     private static final Pattern FIELD_SEPARATOR = Pattern.compile(" +");
     private static final String LISTENING_STATE = "0A";
@@ -50,6 +53,10 @@ final class OutsideResources {
         OutsideResources finder = new OutsideResources();
         Descriptors.listDescriptors(processes).forEach(descriptor -> finder.addDescriptor(descriptor, ownDirectory));
         finder.addConnections(new HashSet<>(ownPorts));
+        SocketQuery.listUnixServers(finder.socketNames).stream()
+                .filter(address -> !address.startsWith(ownDirectory + "/")
+                        && !SYSTEM_SOCKET.matcher(address).matches())
+                .forEach(address -> finder.resources.add("a server on the Unix socket " + address));
         return finder.resources;
     }
 

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.ldfi.targets.http.OutsideResources.TcpSocket;
 
@@ -18,6 +19,10 @@ final class SocketQuery {
     private static final Pattern SOCKET_COUNTS = Pattern.compile("TCP: inuse ([0-9]+) orphan [0-9]+ tw ([0-9]+)");
     /** Captures the local port and the inode. */
     private static final Pattern ROW = Pattern.compile(":([0-9]+) +\\S+:[0-9]+ .*\\bino:([0-9]+)");
+
+    /** Captures the address and inode of a server's end of a connection, and the inode of its peer. */
+    private static final Pattern UNIX_ROW =
+            Pattern.compile("u_str +ESTAB +[0-9]+ +[0-9]+ +([^* ].*?) +([0-9]+) +\\* +([0-9]+)");
 
     private SocketQuery() {}
 
@@ -32,17 +37,34 @@ final class SocketQuery {
 
     /** Returns the sockets that are connected to {@code remotePort}; empty if {@code ss} is missing or fails. */
     static Optional<List<TcpSocket>> listSockets(int remotePort) {
+        return runQuery("ss", "-tne", "dport = :" + remotePort)
+                .map(output -> ROW.matcher(output)
+                        .results()
+                        .map(row -> new TcpSocket(
+                                "socket:[" + row.group(2) + "]", Integer.parseInt(row.group(1)), remotePort, false))
+                        .toList());
+    }
+
+    /**
+     * Returns the addresses of the Unix stream sockets to which {@code socketNames} are connected, and that are not among them.
+     * {@code /proc/net/unix} lacks the peer of a socket, so there are none if {@code ss} is missing.
+     */
+    static List<String> listUnixServers(Set<String> socketNames) {
+        return UNIX_ROW.matcher(runQuery("ss", "-xn").orElse(""))
+                .results()
+                .filter(row -> socketNames.contains("socket:[" + row.group(3) + "]")
+                        && !socketNames.contains("socket:[" + row.group(2) + "]"))
+                .map(row -> row.group(1))
+                .toList();
+    }
+
+    private static Optional<String> runQuery(String... command) {
         try {
-            Process query = new ProcessBuilder("ss", "-tne", "dport = :" + remotePort)
+            Process query = new ProcessBuilder(command)
                     .redirectError(ProcessBuilder.Redirect.DISCARD)
                     .start();
-            String output = new String(query.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
-            List<TcpSocket> sockets = ROW.matcher(output)
-                    .results()
-                    .map(row -> new TcpSocket(
-                            "socket:[" + row.group(2) + "]", Integer.parseInt(row.group(1)), remotePort, false))
-                    .toList();
-            return query.onExit().join().exitValue() == 0 ? Optional.of(sockets) : Optional.empty();
+            String output = new String(query.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+            return query.onExit().join().exitValue() == 0 ? Optional.of(output) : Optional.empty();
         } catch (IOException e) {
             return Optional.empty();
         }

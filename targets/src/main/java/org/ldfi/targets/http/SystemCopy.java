@@ -20,6 +20,8 @@ import org.ldfi.targets.http.ServicesFile.TlsFiles;
 import org.ldfi.targets.http.proxy.ProxyServer;
 import org.ldfi.targets.http.proxy.RunRegistry;
 import org.ldfi.targets.http.proxy.TlsIdentity;
+import org.ldfi.targets.state.OutsideFiles;
+import org.ldfi.targets.state.Overlay;
 
 /**
  * One copy of the system under test: its ports, proxies and processes. Instances restart on the same ports. Only the
@@ -28,6 +30,7 @@ import org.ldfi.targets.http.proxy.TlsIdentity;
 final class SystemCopy implements AutoCloseable {
     private final ServicesFile file;
     private final CallNames names;
+    private final OutsideFiles outsideFiles;
     private final PortReservations ports;
     private final RunRegistry registry = new RunRegistry();
     private final ProxyServer proxies = new ProxyServer(registry);
@@ -54,14 +57,21 @@ final class SystemCopy implements AutoCloseable {
     private volatile boolean hasPassedCheck;
 
     /** Reserves the ports. {@code needsPrepare} says whether the first start must run the {@code prepare} command. */
-    SystemCopy(ServicesFile file, CallNames names, HttpClient client, Path revocationFile, boolean needsPrepare)
+    SystemCopy(
+            ServicesFile file,
+            CallNames names,
+            OutsideFiles outsideFiles,
+            HttpClient client,
+            Path revocationFile,
+            boolean needsPrepare)
             throws IOException {
-        this(file, names, client, revocationFile, needsPrepare, new PortReservations(), null);
+        this(file, names, outsideFiles, client, revocationFile, needsPrepare, new PortReservations(), null);
     }
 
     private SystemCopy(
             ServicesFile file,
             CallNames names,
+            OutsideFiles outsideFiles,
             HttpClient client,
             Path revocationFile,
             boolean needsPrepare,
@@ -71,11 +81,12 @@ final class SystemCopy implements AutoCloseable {
         this.ports = ports;
         this.file = file;
         this.names = names;
+        this.outsideFiles = outsideFiles;
         this.startLock = new MachineLock(file, "start");
         this.needsPrepare = needsPrepare;
         try {
             this.deployment = reservedDeployment == null ? Deployment.create(file, ports) : reservedDeployment;
-            this.processes = new SystemProcesses(file, deployment, client, revocationFile);
+            this.processes = new SystemProcesses(file, deployment, client, revocationFile, outsideFiles);
             registry.setCallerLookup(processes::isCaller);
         } catch (IOException | RuntimeException e) {
             proxies.close();
@@ -90,38 +101,56 @@ final class SystemCopy implements AutoCloseable {
      * @throws InputException if a command fails, or an instance is not ready in time
      */
     Set<String> restartSystem() throws IOException, InterruptedException {
-        List<Instance> restarted = listRestartableInstances();
-        if (!isUnused || !isHealthy()) {
+        if (isUnused && isHealthy()) {
+            return collectNames(listRestartableInstances());
+        }
+        if (outsideFiles.isHiddenAtEveryStart()) {
+            restartInOverlay(outsideFiles.findStatePaths());
+        } else {
             isHealthy = false;
-            startGeneration = file.buildWatch().beginStart();
-
             if (hasProxies) {
                 processes.stopSystem();
-                processes.awaitClosedPorts(restarted);
             }
-            if (needsPrepare) {
-                long startTimeMs = System.currentTimeMillis();
-                processes.runCommand("prepare", file.commands().prepare());
-                file.buildWatch().recordBuildOutput(startTimeMs);
-                needsPrepare = !readScratch().isEmpty();
-            }
-            String earlierBuildId = hasProxies ? null : processes.findBuildIdBeforeStart();
-            registry.recordSystemStart();
-            if (!hasProxies) {
-                startProxies();
-                findExternalServices();
-                restarted = listRestartableInstances();
-            }
-            startInstances(deployment.instances(), true);
-            if (earlierBuildId != null && !earlierBuildId.equals(processes.readBuildId())) {
-                // The processes may be of either build.
-                return restartSystem();
-            }
-            readyNanos = System.nanoTime();
-
-            isUnused = true;
+            startSystem();
         }
-        return collectNames(restarted);
+        return collectNames(listRestartableInstances());
+    }
+
+    /** As {@link #restartSystem}, in a new overlay that hides {@code hiddenPaths}. If there can be none, the system keeps running. */
+    Overlay restartInOverlay(Set<Path> hiddenPaths) throws IOException, InterruptedException {
+        Overlay overlay = processes.createOverlay(outsideFiles.createLayout(hiddenPaths));
+        isHealthy = false;
+        processes.enterOverlay(overlay);
+        // The command may have created a hidden file.
+        needsPrepare |= !hiddenPaths.stream().allMatch(outsideFiles::isNew);
+        startSystem();
+        return overlay;
+    }
+
+    private void startSystem() throws IOException, InterruptedException {
+        startGeneration = file.buildWatch().beginStart();
+        if (hasProxies) {
+            processes.awaitClosedPorts(listRestartableInstances());
+        }
+        if (needsPrepare) {
+            long startTimeMs = System.currentTimeMillis();
+            processes.runCommand("prepare", file.commands().prepare());
+            file.buildWatch().recordBuildOutput(startTimeMs);
+            needsPrepare = !readScratch().isEmpty();
+        }
+        String earlierBuildId = hasProxies ? null : processes.findBuildIdBeforeStart();
+        registry.recordSystemStart();
+        if (!hasProxies) {
+            startProxies();
+            findExternalServices();
+        }
+        startInstances(deployment.instances(), true);
+        if (earlierBuildId != null && !earlierBuildId.equals(processes.readBuildId())) {
+            // The processes may be of either build.
+            restartSystem();
+        }
+        readyNanos = System.nanoTime();
+        isUnused = true;
     }
 
     /**
@@ -136,6 +165,7 @@ final class SystemCopy implements AutoCloseable {
             return Set.of();
         }
         if (isUnused
+                || processes.hasOverlay()
                 || instances.stream().anyMatch(instance -> !processes.isRunning(instance))
                 || file.services().stream()
                         .anyMatch(service -> service.isOpaque() && !service.isStateless() && file.canRestart(service))
@@ -168,7 +198,9 @@ final class SystemCopy implements AutoCloseable {
     }
 
     boolean isHealthy() {
-        return isHealthy && startGeneration == file.buildWatch().getGeneration();
+        return isHealthy
+                && startGeneration == file.buildWatch().getGeneration()
+                && (processes.hasOverlay() || !outsideFiles.isHiddenAtEveryStart());
     }
 
     /** Returns whether any instance has started since the last poll. */
@@ -344,7 +376,14 @@ final class SystemCopy implements AutoCloseable {
         isClosed.set(true);
         closeServices();
         return new SystemCopy(
-                file, names, client, revocationFile, needsPrepare, ports, deployment.swapAddresses(swaps));
+                file,
+                names,
+                outsideFiles,
+                client,
+                revocationFile,
+                needsPrepare,
+                ports,
+                deployment.swapAddresses(swaps));
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,8 @@ import org.ldfi.targets.external.ProcessTree;
 import org.ldfi.targets.external.ShellCommand;
 import org.ldfi.targets.external.Watchdogs;
 import org.ldfi.targets.http.Deployment.Instance;
+import org.ldfi.targets.state.OutsideFiles;
+import org.ldfi.targets.state.Overlay;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +50,7 @@ final class SystemProcesses implements AutoCloseable {
     private final ServicesFile file;
     private final Deployment deployment;
     private final Path revocationFile;
+    private final OutsideFiles outsideFiles;
     private final ReadinessCheck readiness;
     private final Path directory = Files.createTempDirectory("ldfi-services-");
 
@@ -60,12 +64,17 @@ final class SystemProcesses implements AutoCloseable {
 
     private final CallerProcesses callers;
 
+    /** The namespace of all commands until the whole system stops, or null. */
+    private volatile @Nullable Overlay overlay;
+
     private boolean needsStop;
     private volatile boolean isClosed;
 
-    SystemProcesses(ServicesFile file, Deployment deployment, HttpClient client, Path revocationFile)
+    SystemProcesses(
+            ServicesFile file, Deployment deployment, HttpClient client, Path revocationFile, OutsideFiles outsideFiles)
             throws IOException {
         this.revocationFile = revocationFile;
+        this.outsideFiles = outsideFiles;
         this.file = file;
         this.deployment = deployment;
         this.callers = new CallerProcesses(deployment.instances().stream()
@@ -76,6 +85,28 @@ final class SystemProcesses implements AutoCloseable {
 
     Path getScratchDirectory() {
         return scratchDirectory;
+    }
+
+    /** Returns a namespace for {@link #enterOverlay}, in which the scratch directory and the logs stay shared. */
+    Overlay createOverlay(Overlay.Layout layout) throws Overlay.UnavailableException {
+        return Overlay.create(layout, directory);
+    }
+
+    /** Stops the system, and makes its next start use {@code newOverlay}. */
+    synchronized void enterOverlay(Overlay newOverlay) throws IOException, InterruptedException {
+        try {
+            stopSystem();
+            newOverlay.attachLayers();
+            overlay = newOverlay;
+        } finally {
+            if (overlay == null) {
+                newOverlay.close();
+            }
+        }
+    }
+
+    boolean hasOverlay() {
+        return overlay != null;
     }
 
     /** Returns the path of a temporary file outside the scratch directory. */
@@ -98,16 +129,25 @@ final class SystemProcesses implements AutoCloseable {
                         + "; stop that process, or choose another port");
             }
         }
-        if (isWholeSystem) {
-            startProcess(SYSTEM_LABEL, file.commands().start(), Map.of());
+        outsideFiles.beginStart();
+        try {
+            if (isWholeSystem) {
+                startProcess(SYSTEM_LABEL, file.commands().start(), Map.of());
+            }
+            for (Instance instance : instances) {
+                startProcess(
+                        instance.name(),
+                        instance.service().start(),
+                        Map.of(
+                                "PORT",
+                                Integer.toString(instance.upstream().getPort()),
+                                "LDFI_INSTANCE",
+                                instance.name()));
+            }
+            awaitReadiness(instances, onListening.andThen(instance -> serversByLabel.put(instance.name(), instance)));
+        } finally {
+            outsideFiles.endStart();
         }
-        for (Instance instance : instances) {
-            startProcess(
-                    instance.name(),
-                    instance.service().start(),
-                    Map.of("PORT", Integer.toString(instance.upstream().getPort()), "LDFI_INSTANCE", instance.name()));
-        }
-        awaitReadiness(instances, onListening.andThen(instance -> serversByLabel.put(instance.name(), instance)));
         if (file.buildId() != null) {
             readBuildId();
         }
@@ -216,6 +256,8 @@ final class SystemProcesses implements AutoCloseable {
         } finally {
             needsStop = false;
             stopProcesses(List.copyOf(processesByLabel.keySet()));
+            Optional.ofNullable(overlay).ifPresent(Overlay::close);
+            overlay = null;
             SyncedFiles.deleteTree(scratchDirectory);
             Files.createDirectory(scratchDirectory);
         }
@@ -343,6 +385,7 @@ final class SystemProcesses implements AutoCloseable {
         environment.putAll(variables);
         ProcessBuilder builder = command.createBuilder(environment).redirectInput(new File("/dev/null"));
         ProcessTree.setRevocationFile(builder, revocationFile);
+        Optional.ofNullable(overlay).ifPresent(namespace -> namespace.wrapCommand(builder));
         return builder;
     }
 

@@ -50,6 +50,7 @@ final class TestBed implements AutoCloseable {
     final BackgroundCommands backgroundCommands = new BackgroundCommands(names);
     final FirstStartCalls firstStartCalls;
     final OtherRequests otherRequests = new OtherRequests(this);
+    final ColdStartCheck coldStarts = new ColdStartCheck(this);
     final InterferenceCheck interference = new InterferenceCheck(this);
 
     /** What the verdict must say about all runs. */

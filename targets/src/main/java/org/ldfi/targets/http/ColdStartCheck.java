@@ -1,0 +1,224 @@
+package org.ldfi.targets.http;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.InputException;
+import org.ldfi.model.Results;
+import org.ldfi.model.ScopeLimit;
+import org.ldfi.model.TargetException;
+import org.ldfi.targets.coverage.GapKind;
+import org.ldfi.targets.http.CopyPool.Lease;
+import org.ldfi.targets.http.CopyPool.LeaseKind;
+import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
+import org.ldfi.targets.http.RunExecutor.RunMode;
+import org.ldfi.targets.state.FileScan;
+import org.ldfi.targets.state.OutsideFiles;
+import org.ldfi.targets.state.Overlay;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tests whether a pass depends on files that earlier requests left outside the scratch directory. The experiment runs once more after a
+ * <em>cold start</em>: in an {@link Overlay} that hides those files. If that run fails or makes a new call, every later start is cold, and
+ * the experiment is judged again. journal/state-outside-scratch.md has the reasons. Thread-safe.
+ */
+final class ColdStartCheck {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ColdStartCheck.class);
+
+    /** Each file that the system may require costs one start. */
+    private static final int MAX_TESTED_FILE_COUNT = 8;
+
+    private static final int MAX_LISTED_FILE_COUNT = 3;
+
+    private final TestBed bed;
+    private final ReentrantLock probeLock = new ReentrantLock();
+    private boolean hasProbed;
+    /** Why cold starts are impossible, or null. */
+    private volatile @Nullable String unavailableReason;
+
+    ColdStartCheck(TestBed bed) {
+        this.bed = bed;
+    }
+
+    /** Ends {@code trial} as outdated if its {@code passingRuns} depend on outside files. Opens a gap if that cannot be tested. */
+    void verifyPass(Trial trial, List<Observation> passingRuns)
+            throws TargetException, IOException, InterruptedException {
+        if (bed.file.services().stream().allMatch(service -> service.isStateless() || !bed.file.canRestart(service))) {
+            return;
+        }
+        OutsideFiles files = bed.pool.getOutsideFiles();
+        bed.gaps.addLimit(
+                new ScopeLimit(
+                        "outside-files",
+                        "",
+                        "state in files outside the scratch directory whose writes ldfi did not see, such as those of an earlier campaign"));
+        probeWrites(trial);
+        if (!files.isHiddenAtEveryStart() && !files.findStatePaths().isEmpty()) {
+            if (performColdRuns(lease -> dependsOnFiles(trial, lease, passingRuns))) {
+                files.hideAtEveryStart();
+                bed.notices.add(
+                        "runs depend on files that earlier requests wrote outside the scratch directory, so the services started"
+                                + " without them, and their further writes were discarded: "
+                                + formatPaths(files.findStatePaths()));
+                bed.invalidations.invalidateTrials();
+            } else if (unavailableReason != null) {
+                openGap(files.findStatePaths().stream()
+                        .filter(path -> !FileScan.isLog(path))
+                        .toList());
+            }
+        }
+        trial.checkCurrent();
+    }
+
+    /** The gap has no subject, since each run may write a file with another name. */
+    private void openGap(List<Path> paths) {
+        if (!paths.isEmpty()) {
+            bed.gaps.openGap(GapKind.OUTSIDE_STATE.createGap(
+                    "",
+                    "files outside the scratch directory were written while requests ran, and may hide a defect: "
+                            + formatPaths(paths) + ". No run started without them, since " + unavailableReason,
+                    "Keep such state in $LDFI_SCRATCH_DIRECTORY, or name logs *.log"));
+        }
+    }
+
+    /** Once, learns what a request without faults writes to the temporary and home directories, where a scan would also find other programs' files. */
+    private void probeWrites(Trial trial) throws TargetException, IOException, InterruptedException {
+        probeLock.lockInterruptibly();
+        try {
+            if (!hasProbed) {
+                performColdRuns(lease -> executeColdRun(trial, lease, FaultSet.EMPTY, Set.of()) != null);
+                hasProbed = true;
+            }
+        } finally {
+            probeLock.unlock();
+        }
+    }
+
+    /** Returns the result of {@code work}, or false if there is an {@link #unavailableReason}. */
+    private boolean performColdRuns(TestBed.LeasedWork<Boolean> work)
+            throws TargetException, IOException, InterruptedException {
+        try {
+            return unavailableReason == null
+                    && bed.withLease(LeaseKind.EXCLUSIVE, lease -> {
+                        boolean result = work.perform(lease);
+                        // Idle services must not stay in an overlay, where other programs do not see their locks.
+                        lease.copy().restartSystem();
+                        return result;
+                    });
+        } catch (Overlay.UnavailableException e) {
+            unavailableReason = "this machine allows no overlay in a mount namespace (" + e.getMessage() + ")";
+            return false;
+        }
+    }
+
+    private boolean dependsOnFiles(Trial trial, Lease lease, List<Observation> passingRuns)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        Set<String> callKeys = passingRuns.stream()
+                .flatMap(run -> run.collectDistinctCalls().keySet().stream())
+                .collect(Collectors.toSet());
+        // The second run shows that neither a required file nor a stray timeout made the difference.
+        return differsAfterColdStart(trial, lease, callKeys)
+                && excludeRequiredFiles(trial, lease)
+                && differsAfterColdStart(trial, lease, callKeys);
+    }
+
+    private boolean differsAfterColdStart(Trial trial, Lease lease, Set<String> callKeys)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        Set<Path> paths = bed.pool.getOutsideFiles().findStatePaths();
+        if (paths.isEmpty()) {
+            return false;
+        }
+        Observation run = executeColdRun(trial, lease, trial.experiment().faults(), paths);
+        return run == null
+                || !awaitPass(trial, lease, run)
+                || !callKeys.containsAll(run.collectDistinctCalls().keySet());
+    }
+
+    /** Finds the files without which a request fails with no fault, such as a seeded database. Returns whether it passes without the others. */
+    private boolean excludeRequiredFiles(Trial trial, Lease lease)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        OutsideFiles files = bed.pool.getOutsideFiles();
+        Set<Path> paths = files.findStatePaths();
+        if (passesWithoutFaults(trial, lease, paths)) {
+            return true;
+        }
+        Set<Path> hiddenPaths = paths.stream().filter(files::isNew).collect(Collectors.toCollection(TreeSet::new));
+        if (!passesWithoutFaults(trial, lease, hiddenPaths) && !passesWithoutFaults(trial, lease, hiddenPaths)) {
+            unavailableReason = "a request without faults fails in the overlay that hides them";
+            return false;
+        }
+        paths.removeAll(hiddenPaths);
+        for (Path path : paths.stream().limit(MAX_TESTED_FILE_COUNT).toList()) {
+            hiddenPaths.add(path);
+            if (!passesWithoutFaults(trial, lease, hiddenPaths)) {
+                hiddenPaths.remove(path);
+            }
+        }
+        paths.removeAll(hiddenPaths);
+        files.addRequiredPaths(paths);
+        if (!paths.isEmpty()) {
+            bed.gaps.addLimit(new ScopeLimit(
+                    "required-files",
+                    formatPaths(paths),
+                    "state in files that the services write and cannot start without: " + formatPaths(paths)));
+        }
+        return true;
+    }
+
+    private boolean passesWithoutFaults(Trial trial, Lease lease, Set<Path> hiddenPaths)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        Observation run = executeColdRun(trial, lease, FaultSet.EMPTY, hiddenPaths);
+        return run != null && awaitPass(trial, lease, run);
+    }
+
+    /** Returns whether {@code run} has passed, or only its check has failed and passes within the window. A cold run logs no failure. */
+    private boolean awaitPass(Trial trial, Lease lease, Observation run)
+            throws TargetException, IOException, InterruptedException {
+        Observation.Failure failure = run.failure();
+        long endNanos = bed.clock.getNanos() + bed.file.timing().lateWindow().toNanos();
+        while (failure != null
+                && Results.CHECK_FAILED.equals(failure.result())
+                && !failure.isFinal()
+                && endNanos - bed.clock.getNanos() > 0) {
+            trial.awaitTime(Trial.POLL_INTERVAL);
+            failure = bed.executor.checks.runCheck(lease.copy().getLatestCheck());
+        }
+        return failure == null;
+    }
+
+    /** Returns the first run after a start without {@code hiddenPaths}, or null if a command of the system fails. */
+    private @Nullable Observation executeColdRun(Trial trial, Lease lease, FaultSet faults, Set<Path> hiddenPaths)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
+        try {
+            Overlay overlay = lease.copy().restartInOverlay(hiddenPaths);
+            FileScan startFiles = overlay.scanWrittenFiles();
+            bed.warmUp(trial, lease);
+            Observation run = bed.executeRun(trial, lease, faults, RunMode.PROBING);
+            bed.pool
+                    .getOutsideFiles()
+                    .addWrittenFiles(overlay.scanWrittenFiles().findChangedFiles(startFiles));
+            return run;
+        } catch (InputException e) {
+            LOGGER.debug("the system does not work without {}: {}", hiddenPaths, e.getMessage());
+            trial.checkCurrent();
+            return null;
+        } finally {
+            if (lease.copy().getProcesses().hasOverlay()) {
+                lease.copy().markUnhealthy();
+            }
+        }
+    }
+
+    private static String formatPaths(Collection<Path> paths) {
+        return paths.stream().limit(MAX_LISTED_FILE_COUNT).map(Path::toString).collect(Collectors.joining(", "))
+                + (paths.size() > MAX_LISTED_FILE_COUNT ? " and others" : "");
+    }
+}
