@@ -16,7 +16,6 @@ Version 1 could not express a zone outage, a slow or failing dependency, a share
 | Counter minima after an excused failure | Not checked, as after any failure | A critical payment service could never be excused. |
 | Bounds in the evidence | One `run_test` span kind with three measures | Hidden counters: a hedged attempt has no position for an addition. |
 | What `--given` matches | The mesh's faults, without paths for a wildcard | The points of the fault-free run: under seed 0 it may reach only one zone. |
-| Several flows or scopes | A command runs one, and refuses to guess | A campaign over all of them is not built yet. |
 
 The guarded search models none of the new fault kinds or span kinds (`ModeledFeatures`). The planner sees the fault kinds in the options. A span kind
 shows only in a trace, and is handled as a contract violation, so the whole-run search then no longer merges requests by their attribute tests.
@@ -25,3 +24,14 @@ shows only in a trace, and is handled as a contract violation, so the whole-run 
 
 The first version kept the zone and host in the lineage's child specifications, whose codec drops them. The assumption that actions are
 compared only by key was wrong: the prefix of a truncated span is compared with `equals`. Seed 291 of `Version2DifferentialTest` showed a needless fall-back.
+
+## Campaigns on several flows and scopes
+
+| question | choice | rejected option, and why |
+| --- | --- | --- |
+| What runs | One ordinary campaign for each flow, scope and given fault, related by their submission keys | The flow as a request attribute: scopes differ in k and filters, which one search cannot. A composite search in the state machine: it changes the log, the leases and the export, for no other answer. Neither was built. |
+| What a part pins | Only its flow and the endpoints that it can call | The whole file: every part of a company would log all 1,000 services and 100,000 requests. |
+| Where a given fault is | Outside the search. The worker adds it to each run, and the export to each set. | In the search's sets: every comparison of a size with k would need an offset. In the mesh: the evidence checks would see refusals that no fault explains. |
+| How a command offers further kinds | The campaign names them, and each answer must declare them | Putting them in `all` from a first run: a cluster's client does not run the target. |
+
+A plain span under `error` was first judged as the proxy's, which expects the result `503`. The comparison of a Python target with the equal mesh showed it.
