@@ -130,7 +130,8 @@ def serve_handlers(
         answer: dict[str, Any]
         if "sessions" in message:
             # A structured target gets one invocation in each session.
-            answer = {"traces": [trace_run(handlers, session[0], version, deployment) for session in message["sessions"]]}
+            traces = [trace_run(handlers, session[0], version, deployment) for session in message["sessions"]]
+            answer = {"traces": traces}
         else:
             answer = {**trace_run(handlers, message, version, deployment), "structured_probes": offers_probes}
         if deployment:

@@ -1,10 +1,11 @@
-"""A client that tries two replicas of `db`, on the library that the first argument names. Both replicas share a host."""
+"""A client that tries two replicas of `db`, on the library that the first argument names."""
 
 import sys
 
-import ldfi_plain
-import ldfi_probes
-from ldfi_target import Deployment
+# The tests put examples/targets on PYTHONPATH.
+import ldfi_plain  # type: ignore[import]
+import ldfi_probes  # type: ignore[import]
+from ldfi_target import Deployment  # type: ignore[import]
 
 INSTANCES = ("db.0", "db.1")
 TIMEOUT_MS = 100
