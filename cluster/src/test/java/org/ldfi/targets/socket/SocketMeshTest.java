@@ -23,6 +23,7 @@ import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.MeshHostRegistry;
 import org.ldfi.cluster.tls.CertificateAuthority;
 import org.ldfi.cluster.tls.Role;
+import org.ldfi.differential.Version2MeshGenerator;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.MeshRun;
 import org.ldfi.mesh.emulator.Emulator;
@@ -31,6 +32,7 @@ import org.ldfi.meshfile.MeshFile;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.SpanKind;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.TargetFactory;
@@ -105,6 +107,41 @@ class SocketMeshTest {
                 .isInstanceOfSatisfying(
                         TargetException.class,
                         failure -> assertThat(failure.isInfrastructureFailure()).isTrue());
+    }
+
+    @Test
+    void bulkheadsAndTheFaultsOfVersion2GiveTheEmulatorsEvidence() {
+        long rejectionCount = LongStream.range(0, Integer.getInteger("socket.cases", 100))
+                .parallel()
+                .map(seed -> {
+                    Mesh mesh = Version2MeshGenerator.generateMesh(seed);
+                    Emulator emulator = new Emulator(mesh);
+                    SplittableRandom random = new SplittableRandom(seed);
+                    long count = 0;
+                    try (Target target = openTarget(mesh)) {
+                        for (List<FaultKind> kinds : List.of(
+                                mesh.getOfferedKinds().kinds(),
+                                List.of(FaultKind.CRASH_DURING, FaultKind.CRASH_BEFORE, FaultKind.DROP_REQUEST))) {
+                            for (MeshRun run : MeshRun.runRandomChain(
+                                    target, mesh.requests().get(0), kinds, 4, random)) {
+                                Experiment experiment = run.experiment();
+                                assertThat(run.evidence())
+                                        .as("seed %d, %s", seed, experiment)
+                                        .isEqualTo(
+                                                MeshRun.runTarget(emulator, experiment.request(), experiment.faults())
+                                                        .evidence());
+                                count += run.evidence().spans().stream()
+                                        .filter(span ->
+                                                span.kind() instanceof SpanKind.Bulkhead && span.childCount() == 0)
+                                        .count();
+                            }
+                        }
+                    }
+                    return count;
+                })
+                .sum();
+
+        assertThat(rejectionCount).isGreaterThan(50);
     }
 
     @Test

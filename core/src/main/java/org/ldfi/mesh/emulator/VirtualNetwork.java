@@ -95,10 +95,11 @@ public final class VirtualNetwork extends EventQueue implements Network {
         }
         for (long timeMs = 0; timeMs != NEVER; ) {
             advanceTo(timeMs);
+            long remoteTimeMs;
             do {
                 runCurrentEvents();
+                remoteTimeMs = hosts.runCurrentTime();
             } while (localHost.getBulkheads().decideNextCall());
-            long remoteTimeMs = hosts.runCurrentTime();
             timeMs = Math.min(remoteTimeMs, findNextTimeMs());
         }
         return collectEvidence();

@@ -21,11 +21,11 @@ final class BulkheadPlan extends Plan {
     void start(Parent parent, int stage, int childIndex) {
         GuardedCall call = new GuardedCall(parent, stage, childIndex);
         call.markUndecided();
-        call.scope.host().getBulkheads().enqueueCall(call, stepName);
+        call.scope.host().getBulkheads().enqueueCall(call);
     }
 
     /** One call, from its arrival at the bulkhead to its end. */
-    final class GuardedCall extends Activity {
+    private final class GuardedCall extends Activity implements BulkheadCall {
         GuardedCall(Parent parent, int stage, int childIndex) {
             super(header, parent, stage, childIndex);
         }
@@ -35,7 +35,28 @@ final class BulkheadPlan extends Plan {
             return kind;
         }
 
-        void applyDecision(boolean isAdmitted) {
+        @Override
+        public SpanKind.Bulkhead getBulkhead() {
+            return kind;
+        }
+
+        @Override
+        public int getCallerAttemptId() {
+            return scope.attemptId();
+        }
+
+        @Override
+        public String getStepName() {
+            return stepName;
+        }
+
+        @Override
+        public boolean isOpen() {
+            return !isFinished() && scope.isAlive();
+        }
+
+        @Override
+        public void applyDecision(boolean isAdmitted) {
             if (isAdmitted) {
                 startChild(body, 0);
             } else {

@@ -11,21 +11,33 @@ import java.util.TreeMap;
 /** The bulkheads of one run. It decides simultaneous calls in the order of their paths, whatever the order of their events. */
 public final class BulkheadTable {
     private final Int2ObjectMap<RequestMessage> requestsByAttemptId = new Int2ObjectOpenHashMap<>();
-    private final TreeMap<String, BulkheadPlan.GuardedCall> undecidedCallsByPath = new TreeMap<>();
-    private final Map<String, List<Activity>> admittedCallsByName = new HashMap<>();
+    private final List<BulkheadCall> arrivedCalls = new ArrayList<>();
+    private final TreeMap<String, BulkheadCall> undecidedCallsByPath = new TreeMap<>();
+    private final Map<String, List<BulkheadCall>> admittedCallsByName = new HashMap<>();
 
-    void registerAttempt(RequestMessage request) {
+    public void registerAttempt(RequestMessage request) {
         requestsByAttemptId.put(request.attemptId(), request);
     }
 
-    void enqueueCall(BulkheadPlan.GuardedCall call, String stepName) {
-        StringBuilder path = new StringBuilder(stepName);
-        for (RequestMessage request = requestsByAttemptId.get(call.scope.attemptId());
+    public void enqueueCall(BulkheadCall call) {
+        arrivedCalls.add(call);
+    }
+
+    /** Removes and returns the calls that have arrived, which a host in another process passes to the table that decides. */
+    public List<BulkheadCall> takeArrivedCalls() {
+        List<BulkheadCall> calls = List.copyOf(arrivedCalls);
+        arrivedCalls.clear();
+        return calls;
+    }
+
+    private String formatPath(BulkheadCall call) {
+        StringBuilder path = new StringBuilder(call.getStepName());
+        for (RequestMessage request = requestsByAttemptId.get(call.getCallerAttemptId());
                 request != null;
                 request = requestsByAttemptId.get(request.callerAttemptId())) {
             path.insert(0, request.getAttemptName() + "/");
         }
-        undecidedCallsByPath.put(path.toString(), call);
+        return path.toString();
     }
 
     /**
@@ -34,15 +46,18 @@ public final class BulkheadTable {
      * @return false if no call is undecided
      */
     public boolean decideNextCall() {
-        Map.Entry<String, BulkheadPlan.GuardedCall> next = undecidedCallsByPath.pollFirstEntry();
+        if (!arrivedCalls.isEmpty()) {
+            takeArrivedCalls().forEach(call -> undecidedCallsByPath.put(formatPath(call), call));
+        }
+        Map.Entry<String, BulkheadCall> next = undecidedCallsByPath.pollFirstEntry();
         if (next == null) {
             return false;
         }
-        BulkheadPlan.GuardedCall call = next.getValue();
-        List<Activity> openCalls =
-                admittedCallsByName.computeIfAbsent(call.getKind().key(), name -> new ArrayList<>());
-        openCalls.removeIf(admitted -> admitted.isFinished() || !admitted.scope.isAlive());
-        boolean isAdmitted = openCalls.size() < call.getKind().maxConcurrentCalls();
+        BulkheadCall call = next.getValue();
+        List<BulkheadCall> openCalls =
+                admittedCallsByName.computeIfAbsent(call.getBulkhead().key(), name -> new ArrayList<>());
+        openCalls.removeIf(admitted -> !admitted.isOpen());
+        boolean isAdmitted = openCalls.size() < call.getBulkhead().maxConcurrentCalls();
         if (isAdmitted) {
             openCalls.add(call);
         }

@@ -152,7 +152,7 @@ public final class CompiledMesh {
                 .toList();
     }
 
-    boolean hasBulkhead() {
+    public boolean hasBulkhead() {
         return hasBulkhead;
     }
 

@@ -77,7 +77,7 @@ public final class ServiceHost {
         }
     }
 
-    /** Returns the bulkheads, which see only the calls of this host's instances. */
+    /** Returns the bulkheads. Only those of the client's host decide. */
     public BulkheadTable getBulkheads() {
         return bulkheads;
     }

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.ldfi.mesh.emulator.EventQueue;
 import org.ldfi.mesh.emulator.SpanLimitException;
+import org.ldfi.mesh.service.BulkheadCall;
 import org.ldfi.mesh.service.CompiledMesh;
 import org.ldfi.mesh.service.CrashPoints;
 import org.ldfi.mesh.service.Network;
@@ -34,6 +36,7 @@ final class HostedRun extends EventQueue implements Network {
     private final List<Span> spans = new ArrayList<>();
     private final IntArrayList serviceIndexes = new IntArrayList();
     private final StepReply.Builder reply = StepReply.newBuilder();
+    private final List<BulkheadCall> bulkheadCalls = new ArrayList<>();
     private int spanCount;
 
     HostedRun(CompiledMesh mesh, StartRun start) {
@@ -53,12 +56,29 @@ final class HostedRun extends EventQueue implements Network {
             for (AttemptRequest request : step.getRequestsList()) {
                 services.receiveRequest(Messages.decodeRequest(request, mesh), Messages.decodeCrashPoints(request));
             }
+            step.getBulkheadDecisionsMap()
+                    .forEach((id, isAdmitted) -> bulkheadCalls.get(id).applyDecision(isAdmitted));
             runCurrentEvents();
+            reportBulkheadCalls();
         } catch (SpanLimitException exception) {
             // The span count in the reply makes the network layer end the run.
             reply.clear();
         }
         return reply.setNextTimeMs(findNextTimeMs()).setSpanCount(spanCount).build();
+    }
+
+    private void reportBulkheadCalls() {
+        for (BulkheadCall call : services.getBulkheads().takeArrivedCalls()) {
+            bulkheadCalls.add(call);
+            reply.addBulkheadArrivalsBuilder()
+                    .setCallerAttemptId(call.getCallerAttemptId())
+                    .setStepName(call.getStepName())
+                    .setKey(call.getBulkhead().key())
+                    .setMaxConcurrentCalls(call.getBulkhead().maxConcurrentCalls());
+        }
+        IntStream.range(0, bulkheadCalls.size())
+                .filter(id -> bulkheadCalls.get(id).isOpen())
+                .forEach(reply::addOpenCallIds);
     }
 
     FinishReply finishRun() {

@@ -12,7 +12,7 @@ import org.ldfi.targets.socket.proto.AttemptResponse;
 /** Converts between the services' messages and their wire format. */
 final class Messages {
     /** Increment it when the messages or the numbering of call sites and counters change. */
-    static final int PROTOCOL_VERSION = 1;
+    static final int PROTOCOL_VERSION = 2;
 
     private static final Result[] RESULTS = Result.values();
 

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.ldfi.mesh.emulator.EventQueue;
 import org.ldfi.mesh.emulator.Hosts;
 import org.ldfi.mesh.emulator.VirtualNetwork;
+import org.ldfi.mesh.service.BulkheadCall;
 import org.ldfi.mesh.service.CompiledMesh;
 import org.ldfi.mesh.service.CrashPoints;
 import org.ldfi.mesh.service.RequestMessage;
@@ -14,9 +16,12 @@ import org.ldfi.mesh.service.ResponseMessage;
 import org.ldfi.mesh.service.ServiceHost;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Span;
+import org.ldfi.model.SpanKind;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.external.EvidenceReader;
 import org.ldfi.targets.external.MalformedAnswerException;
+import org.ldfi.targets.socket.proto.AttemptRequest;
+import org.ldfi.targets.socket.proto.BulkheadArrival;
 import org.ldfi.targets.socket.proto.Finish;
 import org.ldfi.targets.socket.proto.FinishReply;
 import org.ldfi.targets.socket.proto.HostCommand;
@@ -111,6 +116,33 @@ final class RemoteHosts implements Hosts {
         return owner == 0 ? spanId : spanId - hosts.get(owner - 1).firstSpanId + hosts.get(owner - 1).firstDenseId;
     }
 
+    private record RemoteCall(Host host, int id, BulkheadArrival arrival) implements BulkheadCall {
+        @Override
+        public SpanKind.Bulkhead getBulkhead() {
+            return new SpanKind.Bulkhead(arrival.getKey(), arrival.getMaxConcurrentCalls());
+        }
+
+        @Override
+        public int getCallerAttemptId() {
+            return arrival.getCallerAttemptId();
+        }
+
+        @Override
+        public String getStepName() {
+            return arrival.getStepName();
+        }
+
+        @Override
+        public boolean isOpen() {
+            return host.openCallIds.contains(id);
+        }
+
+        @Override
+        public void applyDecision(boolean isAdmitted) {
+            host.step.putBulkheadDecisions(id, isAdmitted);
+        }
+    }
+
     private final class Host {
         private final Connection connection;
         private final int firstSpanId;
@@ -120,6 +152,9 @@ final class RemoteHosts implements Hosts {
         private long nextTimeMs = EventQueue.NEVER;
         private int spanCount;
         private int firstDenseId;
+        private long lastStepTimeMs;
+        private int bulkheadCallCount;
+        private Set<Integer> openCallIds = Set.of();
 
         Host(Connection connection, int firstSpanId) {
             this.connection = connection;
@@ -127,7 +162,13 @@ final class RemoteHosts implements Hosts {
         }
 
         boolean hasWork() {
-            return nextTimeMs == network.getTimeMs() || step.getRequestsCount() + step.getResponsesCount() > 0;
+            // A crash closes an instance's calls just after its time, when their host may have no event.
+            boolean mayHaveClosedCalls = !openCallIds.isEmpty()
+                    && lastStepTimeMs < network.getTimeMs()
+                    && experiment.faults().hasMidRunCrash();
+            return nextTimeMs == network.getTimeMs()
+                    || mayHaveClosedCalls
+                    || step.getRequestsCount() + step.getResponsesCount() + step.getBulkheadDecisionsCount() > 0;
         }
 
         void sendStep() throws IOException {
@@ -149,6 +190,7 @@ final class RemoteHosts implements Hosts {
                     .setStep(step.setTimeMs(network.getTimeMs()))
                     .build());
             step.clear();
+            lastStepTimeMs = network.getTimeMs();
         }
 
         void receiveStepReply() throws IOException {
@@ -156,7 +198,17 @@ final class RemoteHosts implements Hosts {
             network.addRemoteSpans(reply.getSpanCount() - spanCount);
             spanCount = reply.getSpanCount();
             nextTimeMs = reply.getNextTimeMs();
-            reply.getRequestsList().forEach(request -> network.sendRequest(Messages.decodeRequest(request, mesh)));
+            for (AttemptRequest encoded : reply.getRequestsList()) {
+                RequestMessage request = Messages.decodeRequest(encoded, mesh);
+                if (mesh.hasBulkhead()) {
+                    client.getBulkheads().registerAttempt(request);
+                }
+                network.sendRequest(request);
+            }
+            openCallIds = Set.copyOf(reply.getOpenCallIdsList());
+            reply.getBulkheadArrivalsList()
+                    .forEach(arrival ->
+                            client.getBulkheads().enqueueCall(new RemoteCall(this, bulkheadCallCount++, arrival)));
             reply.getResponsesList().forEach(response -> network.sendResponse(Messages.decodeResponse(response)));
             reply.getIncrementedCountersList().forEach(network::incrementCounter);
             reply.getCrashedInstancesList().forEach(network::reportCrash);

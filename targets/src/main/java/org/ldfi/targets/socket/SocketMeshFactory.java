@@ -6,7 +6,6 @@ import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.service.CompiledMesh;
 import org.ldfi.meshfile.MeshFile;
 import org.ldfi.model.Fault;
-import org.ldfi.model.InputException;
 import org.ldfi.model.Request;
 import org.ldfi.model.Target;
 import org.ldfi.targets.TargetFactory;
@@ -23,10 +22,7 @@ public final class SocketMeshFactory implements TargetFactory {
     private final Duration replyTimeout;
 
     public SocketMeshFactory(Mesh mesh, HostPool pool, Duration replyTimeout) {
-        if (mesh.hasBulkhead()) {
-            throw new InputException(
-                    "a mesh with a bulkhead runs only on the emulator, and not with --mesh-processes or registered mesh hosts");
-        }
+
         this.mesh = new CompiledMesh(mesh);
         this.pool = pool;
         this.replyTimeout = replyTimeout;
