@@ -67,6 +67,7 @@ class Checkout:
                 timeout_ms=TIMEOUT_MS,
                 latency_ms=LATENCY_MS,
                 input=name,
+                payload="",
             )
             self.run_attempt(attempt, handle)
             call.set_result(attempt.result, attempt.end_ms)
@@ -109,7 +110,8 @@ class Checkout:
 def main() -> None:
     is_idempotent = "--idempotent" in sys.argv[1:]
     version = "checkout-idempotent" if is_idempotent else "checkout"
-    serve_experiments(lambda experiment: Checkout(experiment, is_idempotent).run_request(), version)
+    promises = ("endpoint_behavior", "independent_attempts")
+    serve_experiments(lambda experiment: Checkout(experiment, is_idempotent).run_request(), version, promises)
 
 
 if __name__ == "__main__":

@@ -19,6 +19,7 @@ import org.ldfi.mesh.emulator.PlainEmulator;
 import org.ldfi.meshfile.MeshFile;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.RulePromises;
 import org.ldfi.model.Target;
 import org.ldfi.solver.CountedExperiment;
 import org.ldfi.solver.ExperimentPrice;
@@ -95,6 +96,12 @@ public final class CampaignBenchmark implements Callable<Integer> {
     @Option(names = "--opaque-service", description = "The handlers of this service are opaque.")
     private String opaqueService;
 
+    @Option(names = "--promises", split = ",", description = "The emulator's promises that are kept, or none.")
+    private List<String> promises = RulePromises.ALL.listNames();
+
+    @Option(names = "--flat-attempts", description = "One span holds all attempts of a call.")
+    private boolean hasFlatAttempts;
+
     private int printedSize = -1;
     private int printedRound;
 
@@ -109,7 +116,9 @@ public final class CampaignBenchmark implements Callable<Integer> {
         Mesh mesh = MeshFile.read(meshFile);
         Target target = isPlain
                 ? new PlainEmulator(mesh, noisePercent)
-                : opacity.wrapTarget(new Emulator(mesh), injectsOnly ? 0 : 1);
+                : opacity.wrapTarget(
+                        Opacity.limitPromises(new Emulator(mesh), RulePromises.parseNames(promises), hasFlatAttempts),
+                        injectsOnly ? 0 : 1);
         Target editedTarget = opaqueService == null ? target : Opacity.makeServiceOpaque(target, opaqueService);
         List<FaultKind> kinds = faultKinds == null
                 ? FaultKind.DEFAULTS

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a target with plain evidence declares about its code. ldfi assumes none of it by itself. docs/probes.md defines each promise.
+ * What a target declares about its code. ldfi assumes none of it by itself. docs/probes.md defines the first four, which are for plain evidence.
  *
  * @param equalInputs whether an attempt's {@code input} holds all that its handler reads of the request
  * @param fixedTiming whether handlers depend on time only through fixed timeouts and deadlines
@@ -16,8 +16,21 @@ public record Promises(
         boolean equalInputs,
         boolean fixedTiming,
         @Nullable List<String> stateKeys,
-        @Nullable List<String> checkKeys) {
+        @Nullable List<String> checkKeys,
+        RulePromises rules) {
     public static final Promises NONE = new Promises(false, false, null, null);
+
+    public Promises(
+            boolean equalInputs,
+            boolean fixedTiming,
+            @Nullable List<String> stateKeys,
+            @Nullable List<String> checkKeys) {
+        this(equalInputs, fixedTiming, stateKeys, checkKeys, RulePromises.NONE);
+    }
+
+    public static Promises ofRules(RulePromises rules) {
+        return new Promises(false, false, null, null, rules);
+    }
 
     /** Returns all four promises. */
     public static Promises of(List<String> stateKeys, List<String> checkKeys) {

@@ -16,6 +16,7 @@ public sealed interface SpanKind {
      *
      * @param latencyMs the one-way network latency
      * @param endpoint the handler's name in causes, or null for the name of the call. It is not part of the evidence digest
+     * @param payload the part of {@code input} that decides anything but routing, or null. It is not part of that digest either
      */
     record Rpc(
             String instance,
@@ -23,7 +24,8 @@ public sealed interface SpanKind {
             long latencyMs,
             @Nullable String input,
             @Nullable String endpoint,
-            Destination destination)
+            Destination destination,
+            @Nullable String payload)
             implements SpanKind {
         /** The timeout and the latency of plain evidence, which does not know how the caller is configured. */
         public static final long NOT_REPORTED = 0;
@@ -36,12 +38,26 @@ public sealed interface SpanKind {
             this(instance, timeoutMs, latencyMs, input, endpoint, Destination.NONE);
         }
 
+        public Rpc(
+                String instance,
+                long timeoutMs,
+                long latencyMs,
+                @Nullable String input,
+                @Nullable String endpoint,
+                Destination destination) {
+            this(instance, timeoutMs, latencyMs, input, endpoint, destination, null);
+        }
+
+        public Rpc withPayload(@Nullable String newPayload) {
+            return new Rpc(instance, timeoutMs, latencyMs, input, endpoint, destination, newPayload);
+        }
+
         public Rpc withEndpoint(@Nullable String newEndpoint) {
-            return new Rpc(instance, timeoutMs, latencyMs, input, newEndpoint, destination);
+            return new Rpc(instance, timeoutMs, latencyMs, input, newEndpoint, destination, payload);
         }
 
         public Rpc withoutDestination() {
-            return new Rpc(instance, timeoutMs, latencyMs, input, endpoint);
+            return new Rpc(instance, timeoutMs, latencyMs, input, endpoint, Destination.NONE, payload);
         }
 
         public static Rpc ofPlain(String instance, @Nullable String input) {

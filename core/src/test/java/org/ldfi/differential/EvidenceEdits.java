@@ -2,12 +2,15 @@ package org.ldfi.differential;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Span;
 import org.ldfi.model.SpanKind;
@@ -68,42 +71,46 @@ public final class EvidenceEdits {
 
     public static Evidence withSpans(Evidence evidence, List<Span> spans) {
         return new Evidence(
-                evidence.passed(),
-                evidence.reason(),
-                evidence.version(),
-                evidence.structured(),
-                evidence.attributesTraced(),
-                spans);
+                        evidence.passed(),
+                        evidence.reason(),
+                        evidence.version(),
+                        evidence.structured(),
+                        evidence.attributesTraced(),
+                        spans)
+                .withPromises(evidence.promises());
     }
 
     public static Evidence withPromises(Evidence evidence, boolean structured, boolean attributesTraced) {
         return new Evidence(
-                evidence.passed(),
-                evidence.reason(),
-                evidence.version(),
-                structured,
-                attributesTraced,
-                evidence.spans());
+                        evidence.passed(),
+                        evidence.reason(),
+                        evidence.version(),
+                        structured,
+                        attributesTraced,
+                        evidence.spans())
+                .withPromises(evidence.promises());
     }
 
     public static Evidence withOutcome(Evidence evidence, Boolean passed) {
         return new Evidence(
-                passed,
-                evidence.reason(),
-                evidence.version(),
-                evidence.structured(),
-                evidence.attributesTraced(),
-                evidence.spans());
+                        passed,
+                        evidence.reason(),
+                        evidence.version(),
+                        evidence.structured(),
+                        evidence.attributesTraced(),
+                        evidence.spans())
+                .withPromises(evidence.promises());
     }
 
     public static Evidence withVersion(Evidence evidence, String version) {
         return new Evidence(
-                evidence.passed(),
-                evidence.reason(),
-                version,
-                evidence.structured(),
-                evidence.attributesTraced(),
-                evidence.spans());
+                        evidence.passed(),
+                        evidence.reason(),
+                        version,
+                        evidence.structured(),
+                        evidence.attributesTraced(),
+                        evidence.spans())
+                .withPromises(evidence.promises());
     }
 
     public static Span withIds(Span span, long id, long parent) {
@@ -166,5 +173,53 @@ public final class EvidenceEdits {
     public static Span withInput(Span span, String input) {
         SpanKind.Rpc rpc = (SpanKind.Rpc) span.kind();
         return withKind(span, new SpanKind.Rpc(rpc.instance(), rpc.timeoutMs(), rpc.latencyMs(), input));
+    }
+
+    /** Replaces each {@code (attempt-N)} span by its children, so that one span holds all attempts of a call. */
+    public static Evidence flattenAttempts(Evidence evidence) {
+        Map<Long, List<Span>> childrenByParent = evidence.spans().stream()
+                .sorted(Comparator.comparingInt(Span::stage))
+                .collect(Collectors.groupingBy(Span::parent));
+        Map<Long, Span> spansById = new LinkedHashMap<>();
+        evidence.spans().stream()
+                .filter(span -> !isNestedAttempt(span))
+                .forEach(span -> spansById.put(span.id(), span));
+        childrenByParent.forEach((parentId, children) -> {
+            if (children.stream().anyMatch(EvidenceEdits::isNestedAttempt) && spansById.containsKey(parentId)) {
+                List<Span> flattened = children.stream()
+                        .flatMap(child -> isNestedAttempt(child)
+                                ? childrenByParent.getOrDefault(child.id(), List.of()).stream()
+                                : Stream.of(child))
+                        .toList();
+                for (int stage = 0; stage < flattened.size(); stage++) {
+                    Span child = spansById.get(flattened.get(stage).id());
+                    spansById.put(child.id(), withStage(withIds(child, child.id(), parentId), stage));
+                }
+                Span parent = spansById.get(parentId);
+                spansById.put(
+                        parentId,
+                        parent.withPosition(
+                                parentId, parent.parent(), parent.childCount() + flattened.size() - children.size()));
+            }
+        });
+        return withSpans(evidence, List.copyOf(spansById.values()));
+    }
+
+    private static boolean isNestedAttempt(Span span) {
+        return span.name().startsWith("(attempt-");
+    }
+
+    private static Span withStage(Span span, int stage) {
+        return new Span(
+                span.id(),
+                span.parent(),
+                span.name(),
+                span.startMs(),
+                span.endMs(),
+                span.result(),
+                span.childCount(),
+                stage,
+                span.group(),
+                span.kind());
     }
 }

@@ -6,6 +6,8 @@ import java.util.function.UnaryOperator;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Probe;
+import org.ldfi.model.Promises;
+import org.ldfi.model.RulePromises;
 import org.ldfi.model.Span;
 import org.ldfi.model.SpanKind;
 import org.ldfi.model.Target;
@@ -38,6 +40,15 @@ public enum Opacity {
                         ? EvidenceEdits.withInput(span, null)
                         : span;
         return editTarget(target, evidence -> EvidenceEdits.editSpans(evidence, edit), true);
+    }
+
+    /** Returns {@code target} with only {@code promises}, and if {@code isFlat} with all attempts of a call in one span. */
+    public static Target limitPromises(Target target, RulePromises promises, boolean isFlat) {
+        return editTarget(
+                target,
+                evidence -> (isFlat ? EvidenceEdits.flattenAttempts(evidence) : evidence)
+                        .withPromises(Promises.ofRules(promises)),
+                true);
     }
 
     private static Target editTarget(Target target, UnaryOperator<Evidence> edit, boolean keepsProbes) {

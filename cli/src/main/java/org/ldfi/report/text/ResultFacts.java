@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import org.ldfi.model.RulePromises;
 import org.ldfi.model.ScopeLimit;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.solver.inferred.InferredStrategy;
@@ -105,6 +106,9 @@ public final class ResultFacts {
             case "determinism" -> "the same seed, request and faults always give the same run";
             case "structured" -> "a service acts only on its input and the results of its own steps";
             case "attributes_traced" -> "the traces show every decision that depends on the request";
+            case RulePromises.ENDPOINT_BEHAVIOR -> "an endpoint behaves alike for every caller, apart from its routing";
+            case RulePromises.INDEPENDENT_ATTEMPTS ->
+                "after a retry has started, the earlier attempt's result no longer matters";
             case "class_by" -> "requests behave alike if they agree on " + String.join(", ", scope.classBy());
             case "equal_inputs" -> "a service that gets an equal request behaves alike, whoever calls it";
             case "fixed_timing" -> "a service depends on time only through fixed timeouts and deadlines";

@@ -112,6 +112,7 @@ public final class ActionCodec {
                     .setLatencyMs(rpc.latencyMs());
             Optional.ofNullable(rpc.input()).ifPresent(builder::setInput);
             Optional.ofNullable(rpc.endpoint()).ifPresent(builder::setEndpoint);
+            Optional.ofNullable(rpc.payload()).ifPresent(builder::setPayload);
         } else if (kind instanceof SpanKind.Deadline deadline) {
             message.setDeadlineMs(deadline.timeoutMs());
         } else if (kind instanceof SpanKind.Race race) {
@@ -149,11 +150,12 @@ public final class ActionCodec {
                 new SpanKind.Internal(internal.hasInput() ? internal.getInput() : null, internal.getOpaque());
             case RPC ->
                 new SpanKind.Rpc(
-                        rpc.getInstance(),
-                        rpc.getTimeoutMs(),
-                        rpc.getLatencyMs(),
-                        rpc.hasInput() ? rpc.getInput() : null,
-                        rpc.hasEndpoint() ? rpc.getEndpoint() : null);
+                                rpc.getInstance(),
+                                rpc.getTimeoutMs(),
+                                rpc.getLatencyMs(),
+                                rpc.hasInput() ? rpc.getInput() : null,
+                                rpc.hasEndpoint() ? rpc.getEndpoint() : null)
+                        .withPayload(rpc.hasPayload() ? rpc.getPayload() : null);
             case DEADLINE_MS -> new SpanKind.Deadline(message.getDeadlineMs());
             case RACE -> decodeRace(message.getRace());
             case COUNTER_ADD -> new SpanKind.CounterAdd(message.getCounterAdd());

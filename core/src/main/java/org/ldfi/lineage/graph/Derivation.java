@@ -32,7 +32,7 @@ public final class Derivation {
     /**
      * A combination of child results that nobody has observed.
      *
-     * @param key the key that its state will have
+     * @param key as in {@link State#getHypothesisKey}
      */
     public record Hypothesis(long key, Rule rule, long timeMs) {}
 

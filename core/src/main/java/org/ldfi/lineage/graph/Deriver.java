@@ -144,7 +144,8 @@ public final class Deriver {
         State state = rule.initialState;
         Derivation.Hypothesis hypothesis = state == null ? new Derivation.Hypothesis(rule.key, rule, 0) : null;
         if (state == null && graph.findPrefix(rule.key) != null) {
-            return followPrefixes(firstStep, new Derivation.Hypothesis(rule.key, rule, 0), site, context, startMs);
+            return followPrefixes(
+                    firstStep, rule.key, new Derivation.Hypothesis(rule.key, rule, 0), site, context, startMs);
         }
         long stageStartMs = 0;
         long knownUntilMs = Long.MAX_VALUE;
@@ -164,9 +165,10 @@ public final class Deriver {
             boolean ended = stageEndMs < Derivation.NEVER_MS;
             State successor = ended ? state.getSuccessor(guard) : null;
             if (successor == null && ended && hypothesis == null) {
-                hypothesis = new Derivation.Hypothesis(Keys.getStateKey(state.key, guard), rule, stageEndMs);
-                if (graph.findPrefix(hypothesis.key()) != null) {
-                    return followPrefixes(firstStep, hypothesis, site, context, startMs);
+                hypothesis = new Derivation.Hypothesis(state.getHypothesisKey(guard), rule, stageEndMs);
+                long stateKey = Keys.getStateKey(state.key, guard);
+                if (graph.findPrefix(stateKey) != null) {
+                    return followPrefixes(firstStep, stateKey, hypothesis, site, context, startMs);
                 }
             }
             if (successor == null && ended && atHypothesis == AtHypothesis.GUESS) {
@@ -197,8 +199,8 @@ public final class Deriver {
 
     /** Ends a run that has reached {@code reached}, and delays that hypothesis by as much as truncated spans have shown. */
     private Derivation followPrefixes(
-            int firstStep, Derivation.Hypothesis reached, Site site, long context, long startMs) {
-        long key = reached.key();
+            int firstStep, long stateKey, Derivation.Hypothesis reached, Site site, long context, long startMs) {
+        long key = stateKey;
         long stageStartMs = reached.timeMs();
         long unknownFromMs = Derivation.NEVER_MS;
         for (LineageGraph.KnownPrefix prefix = graph.findPrefix(key); prefix != null; prefix = graph.findPrefix(key)) {
@@ -241,8 +243,7 @@ public final class Deriver {
             if (state == null) {
                 tally.addBranch(branch, null, 0);
                 if (hypothesis == null) {
-                    hypothesis =
-                            new Derivation.Hypothesis(Keys.getStateKey(race.key, guard), race.rule, branch.offsetMs());
+                    hypothesis = new Derivation.Hypothesis(race.getHypothesisKey(guard), race.rule, branch.offsetMs());
                 }
             } else {
                 Derivation run =

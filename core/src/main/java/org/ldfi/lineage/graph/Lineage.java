@@ -25,6 +25,7 @@ import org.ldfi.model.Invocation;
 import org.ldfi.model.Probe;
 import org.ldfi.model.Request;
 import org.ldfi.model.Results;
+import org.ldfi.model.RulePromises;
 import org.ldfi.model.Span;
 import org.ldfi.model.SpanKind;
 import org.ldfi.model.TraceNode;
@@ -60,6 +61,7 @@ public final class Lineage {
     private final List<FaultKind> faultKinds;
     private final RequestPartition partition;
     private final Long2ObjectMap<LineageGraph> graphs = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<SharedRules> sharedRulesByGroupKey = new Long2ObjectOpenHashMap<>();
     private final LineageGraph emptyGraph;
     private final LongSet probedKeys = new LongOpenHashSet();
     private final List<IncompleteRun> incompleteRuns = new ArrayList<>();
@@ -78,12 +80,28 @@ public final class Lineage {
             return;
         }
         partition.addTests(delta.getAttributesTraced(), delta.getAttributeTestsList());
+        RulePromises promises = RulePromises.parseNames(delta.getRulePromisesList());
         for (Fragment fragment : delta.getFragmentsList()) {
-            graphs.computeIfAbsent(fragment.getGraphKey(), key -> new LineageGraph(faultKinds))
-                    .mergeFragment(fragment);
+            graphs.computeIfAbsent(fragment.getGraphKey(), key -> createGraph(key, promises))
+                    .addFragment(fragment);
+        }
+        if (promises.equals(RulePromises.NONE)) {
+            delta.getFragmentsList()
+                    .forEach(fragment -> graphs.get(fragment.getGraphKey()).finishRevision());
+        } else if (delta.getFragmentsCount() > 0) {
+            graphs.values().forEach(LineageGraph::finishRevision);
         }
         incompleteRuns.addAll(delta.getIncompleteRunsList());
         probedKeys.addAll(delta.getProbedKeysList());
+    }
+
+    private LineageGraph createGraph(long graphKey, RulePromises promises) {
+        // A graph of untraced requests holds one seed and one class, and shares with no other.
+        long groupKey = partition.isAttributesTraced() ? 0 : graphKey;
+        return new LineageGraph(
+                faultKinds,
+                graphKey,
+                sharedRulesByGroupKey.computeIfAbsent(groupKey, key -> new SharedRules(promises)));
     }
 
     /** Returns domains that together hold each seed and request class once, in the same order in every process. */
@@ -111,7 +129,8 @@ public final class Lineage {
     public Observation reduceEvidence(Experiment experiment, Evidence evidence, @Nullable TraceNode root) {
         Observation.Builder observation = Observation.newBuilder()
                 .setStructured(evidence.structured())
-                .setAttributesTraced(evidence.attributesTraced());
+                .setAttributesTraced(evidence.attributesTraced())
+                .addAllRulePromises(evidence.promises().rules().listNames());
         addNewTests(List.of(evidence), observation);
         if (reportUnmodeledSpan(evidence, observation)) {
             return observation.build();

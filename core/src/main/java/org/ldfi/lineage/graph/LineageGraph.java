@@ -20,6 +20,7 @@ import org.ldfi.lineage.graph.proto.Fragment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.Interner;
+import org.ldfi.model.RulePromises;
 import org.ldfi.model.SpanKind;
 
 /**
@@ -45,10 +46,15 @@ public final class LineageGraph {
     private final Int2IntMap attributeDepths = new Int2IntOpenHashMap();
     private final ResultTable results = new ResultTable();
     private final List<FaultKind> faultKinds;
+    private final RuleSharing sharing;
     private final Rule root;
+    private @Nullable String contractViolation;
     private boolean opaqueRuleSeen;
     private boolean zeroLatencySeen;
-    private int revision;
+
+    /** The revision that is being built. */
+    private int revision = 1;
+
     private volatile @Nullable SuccessorGuesser guesser;
 
     /** An {@link Action.Prefix}, whose stage is the action of {@code state}. */
@@ -58,8 +64,13 @@ public final class LineageGraph {
     private record Instance(String name) {}
 
     LineageGraph(List<FaultKind> faultKinds) {
+        this(faultKinds, 0, new SharedRules(RulePromises.NONE));
+    }
+
+    LineageGraph(List<FaultKind> faultKinds, long graphKey, SharedRules sharedRules) {
         this.faultKinds = faultKinds;
-        root = getOrCreateRule(RuleScope.ROOT);
+        sharing = new RuleSharing(this, graphKey, sharedRules);
+        root = getOrCreateRule(RuleScope.ROOT, sharing.getRootKey());
     }
 
     public Rule getRoot() {
@@ -163,41 +174,80 @@ public final class LineageGraph {
         return rpcNames;
     }
 
-    /** Adds the alternatives that are new. A fragment lists a rule's states after the state that starts the rule. */
+    /** @throws ContractViolationException if the observed states contradict the target's {@link RulePromises} */
+    public void checkPromises() {
+        if (contractViolation != null) {
+            throw new ContractViolationException(contractViolation);
+        }
+    }
+
     void mergeFragment(Fragment fragment) {
-        revision++;
-        guesser = null;
+        addFragment(fragment);
+        finishRevision();
+    }
+
+    /**
+     * Adds the alternatives that are new. A fragment lists a rule's states after the state that starts the rule. The graph
+     * may be read again after {@link #finishRevision}.
+     */
+    void addFragment(Fragment fragment) {
         for (ActionMessage action : fragment.getActionsList()) {
             actions.putIfAbsent(action.getKey(), ActionCodec.decodeAction(action));
         }
-        for (int index = 0; index < fragment.getAlternativesCount(); index += 3) {
+        // After a violation, the rest may continue from a state that differs from its copy.
+        for (int index = 0; contractViolation == null && index < fragment.getAlternativesCount(); index += 3) {
             long sourceKey = fragment.getAlternatives(index);
             long guard = fragment.getAlternatives(index + 1);
             long key = Keys.getStateKey(sourceKey, guard);
+            long actionKey = fragment.getAlternatives(index + 2);
+            Action action = actions.get(actionKey);
             if (states.containsKey(key)) {
-                continue;
-            }
-            actionKeysByState.put(key, fragment.getAlternatives(index + 2));
-            Action action = actions.get(fragment.getAlternatives(index + 2));
-            if (action instanceof Action.Prefix prefix) {
+                // The coordinator compares observed states, and does not know the copies.
+                if (actionKeysByState.get(key) != actionKey) {
+                    recordViolation(
+                            sharing.describeViolation(states.get(key).rule, "did not behave as other runs predict"));
+                }
+            } else if (action instanceof Action.Prefix prefix) {
+                actionKeysByState.put(key, actionKey);
                 State state = createState(key, rulesByKey.get(prefix.ruleKey()), prefix.stage());
                 prefixesByStateKey.merge(
                         prefix.stateKey(),
                         new KnownPrefix(state, prefix.horizonMs()),
                         (known, added) -> added.horizonMs() > known.horizonMs() ? added : known);
-            } else if (sourceKey == 0) {
-                Rule rule = rulesByKey.get(key);
-                rule.initialState = createState(key, rule, action);
             } else {
                 State source = states.get(sourceKey);
-                source.addSuccessor(guard, createState(key, source.rule, action));
+                Rule rule = source == null ? rulesByKey.get(key) : source.rule;
+                recordViolation(sharing.addObservedState(addState(rule, source, guard, action, actionKey), guard));
             }
         }
+    }
+
+    /** Adds the successor of {@code source}, or else the initial state of {@code rule}, whose {@code guard} is its key. */
+    State addState(Rule rule, @Nullable State source, long guard, Action action, long actionKey) {
+        State state = createState(Keys.getStateKey(source == null ? 0 : source.key, guard), rule, action);
+        actionKeysByState.put(state.key, actionKey);
+        if (source == null) {
+            rule.initialState = state;
+        } else {
+            source.addSuccessor(guard, state);
+        }
+        return state;
+    }
+
+    private void recordViolation(@Nullable String violation) {
+        contractViolation = contractViolation == null ? violation : contractViolation;
+    }
+
+    /** Copies the shared alternatives that the fragments of all graphs have added, and updates the summaries of the rules. */
+    void finishRevision() {
+        guesser = null;
+        sharing.copyAlternatives();
         if (root.variables.length != createVariableSet().length) {
             rules.forEach(this::markChanged);
         }
         boolean[] summarized = new boolean[rules.size()];
         rules.forEach(rule -> summarizeRule(rule, summarized));
+        revision++;
     }
 
     private State createState(long key, Rule rule, Action action) {
@@ -221,23 +271,23 @@ public final class LineageGraph {
                 return child;
             }
         }
-        Child child = linkChild(owner, owner.scope, owner.pathPrefix, spec);
+        Child child = linkChild(owner, owner.scope, owner.endpointKey, owner.pathPrefix, spec);
         child.index = owner.children.size();
         owner.children.add(child);
         return child;
     }
 
-    private Child linkChild(Rule owner, RuleScope scope, String pathPrefix, ChildSpec spec) {
+    private Child linkChild(Rule owner, RuleScope scope, long endpointKey, String pathPrefix, ChildSpec spec) {
         SpanKind kind = spec.kind();
         if (kind instanceof SpanKind.Internal || kind instanceof SpanKind.Race) {
             int stepNameId = scope.isStep(spec) && faultKinds.contains(FaultKind.CRASH_BEFORE)
                     ? rpcNames.internValue(FaultKind.STEP_SEPARATOR + spec.name())
                     : -1;
-            Rule nested = linkRule(owner, scope.enter(spec));
+            Rule nested = linkRule(owner, scope.enter(spec), sharing.enterChild(endpointKey, spec));
             nested.pathPrefix = pathPrefix + spec.name() + "/";
             return new Child.Internal(spec, nested, stepNameId);
         } else if (kind instanceof SpanKind.Rpc rpc) {
-            Rule handler = linkRule(owner, scope.enter(spec));
+            Rule handler = linkRule(owner, scope.enter(spec), sharing.enterChild(endpointKey, spec));
             zeroLatencySeen |= rpc.latencyMs() == 0;
             String callee = handler.scope.service();
             int[] refusing =
@@ -254,6 +304,7 @@ public final class LineageGraph {
             Child operand = linkChild(
                     owner,
                     scope.enter(spec),
+                    sharing.enterChild(endpointKey, spec),
                     pathPrefix + spec.name() + "/",
                     spec.operands().get(0));
             return new Child.Deadline(spec, deadline.timeoutMs(), operand);
@@ -283,19 +334,21 @@ public final class LineageGraph {
                 .toArray();
     }
 
-    private Rule linkRule(Rule parent, RuleScope scope) {
-        Rule rule = getOrCreateRule(scope);
+    private Rule linkRule(Rule parent, RuleScope scope, long endpointKey) {
+        Rule rule = getOrCreateRule(scope, endpointKey);
         if (!rule.parents.contains(parent)) {
             rule.parents.add(parent);
         }
         return rule;
     }
 
-    private Rule getOrCreateRule(RuleScope scope) {
+    private Rule getOrCreateRule(RuleScope scope, long endpointKey) {
         return rulesByKey.computeIfAbsent(scope.key(), key -> {
-            rules.add(new Rule(scope, rules.size()));
-            markChanged(rules.get(rules.size() - 1));
-            return rules.get(rules.size() - 1);
+            Rule rule = new Rule(scope, rules.size());
+            rule.endpointKey = endpointKey;
+            rules.add(rule);
+            markChanged(rule);
+            return rule;
         });
     }
 
@@ -306,7 +359,7 @@ public final class LineageGraph {
         });
     }
 
-    private void markChanged(Rule rule) {
+    void markChanged(Rule rule) {
         if (rule.revision != revision) {
             rule.revision = revision;
             rule.parents.forEach(this::markChanged);

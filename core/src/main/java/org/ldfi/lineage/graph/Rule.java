@@ -35,6 +35,12 @@ public final class Rule {
     /** The names of the spans from below the handler down to this rule, each followed by {@code /}. */
     String pathPrefix = "";
 
+    /** Equal for the rules of one span of one endpoint and payload, under {@code endpoint_behavior}; otherwise 0. */
+    long endpointKey;
+
+    /** The number of states that {@link RuleSharing} has copied into this rule. */
+    int copyCount;
+
     final RuleScope scope;
 
     Rule(RuleScope scope, int index) {

@@ -1,5 +1,7 @@
 package org.ldfi.lineage.graph;
 
+import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -18,6 +20,15 @@ public final class State {
     /** The result id of an {@link Action.End}. */
     public final int result;
 
+    /** Equal for the states that have the same successors, by the target's promises. */
+    long sharedKey;
+
+    /** The key of the state that a run has shown: this one, or the one that {@link RuleSharing} has copied. */
+    long observedKey;
+
+    /** For the guards whose alternatives are known, and could not be copied here. */
+    private @Nullable Long2LongMap hypothesisKeysByGuard;
+
     private @Nullable Long2ObjectMap<State> successors;
     private @Nullable State predecessor;
     private @Nullable State firstSuccessor;
@@ -25,6 +36,8 @@ public final class State {
 
     State(long key, Rule rule, Action action, Child[] children, int result) {
         this.key = key;
+        this.sharedKey = key;
+        this.observedKey = key;
         this.rule = rule;
         this.action = action;
         this.children = children;
@@ -35,6 +48,28 @@ public final class State {
     public @Nullable State getSuccessor(long guard) {
         // The first alternative is usually that of the fault-free run, which most derivations follow.
         return guard == firstGuard || successors == null ? firstSuccessor : successors.get(guard);
+    }
+
+    /** Returns the key of the hypothesis that an unobserved {@code guard} is. One run settles all hypotheses with the same key. */
+    public long getHypothesisKey(long guard) {
+        long key = Keys.getStateKey(sharedKey, guard);
+        return hypothesisKeysByGuard == null ? key : hypothesisKeysByGuard.getOrDefault(guard, key);
+    }
+
+    void setHypothesisKey(long guard, long hypothesisKey) {
+        if (hypothesisKeysByGuard == null) {
+            hypothesisKeysByGuard = new Long2LongArrayMap(2);
+        }
+        hypothesisKeysByGuard.put(guard, hypothesisKey);
+    }
+
+    public long getObservedKey() {
+        return observedKey;
+    }
+
+    @Nullable
+    State getPredecessor() {
+        return predecessor;
     }
 
     public Long2ObjectMap<State> getSuccessors() {

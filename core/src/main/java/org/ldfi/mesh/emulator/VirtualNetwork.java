@@ -20,6 +20,8 @@ import org.ldfi.model.FaultEffect;
 import org.ldfi.model.Invocation;
 import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Probe;
+import org.ldfi.model.Promises;
+import org.ldfi.model.RulePromises;
 import org.ldfi.model.Span;
 import org.ldfi.model.Stub;
 import org.ldfi.model.TargetException;
@@ -122,12 +124,13 @@ public final class VirtualNetwork extends EventQueue implements Network {
         }
         hosts.collectSpans();
         return new Evidence(
-                report.isOutcomeLost() ? null : report.failureReason() == null,
-                report.isOutcomeLost() ? null : report.failureReason(),
-                null,
-                true,
-                true,
-                spans.exportSpans(report.lostServices()));
+                        report.isOutcomeLost() ? null : report.failureReason() == null,
+                        report.isOutcomeLost() ? null : report.failureReason(),
+                        null,
+                        true,
+                        true,
+                        spans.exportSpans(report.lostServices()))
+                .withPromises(Promises.ofRules(RulePromises.ALL));
     }
 
     @Override

@@ -7,6 +7,9 @@ import org.ldfi.model.SpanKind;
 
 /** The caller's side of one attempt, which ends with the response or at the timeout. */
 final class Attempt extends Activity {
+    /** An endpoint of a mesh behaves alike for every caller. */
+    private static final String EMPTY_PAYLOAD = "";
+
     private final RequestMessage request;
     private final SpanKind.Rpc kind;
     private Clock.@Nullable Timer timeout;
@@ -20,7 +23,8 @@ final class Attempt extends Activity {
                 scope.host().getMesh().getNetworkLatencyMs(),
                 site.getCallPath(),
                 site.getEndpointName(),
-                site.getService().destinations().get(replica));
+                site.getService().destinations().get(replica),
+                EMPTY_PAYLOAD);
     }
 
     void sendRequest() {

@@ -3,6 +3,7 @@ package org.ldfi.solver.guarded;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -96,6 +97,7 @@ final class AuditSampler {
             int classIndex = random.nextInt(workspace.domain.classes().size());
             workspace.scenario.replaceInjected(IntList.of());
             Derivation run = workspace.deriveRun(classIndex);
+            IntSet earlierFaults = new IntOpenHashSet();
             while (run.isPass() && faults.size() < size) {
                 IntList reached = workspace.listReachedFaults(run, workspace.sites.getRoot());
                 if (workspace.countCrashes(faults) >= workspace.options.maxCrashes()) {
@@ -104,7 +106,12 @@ final class AuditSampler {
                 if (reached.isEmpty()) {
                     break;
                 }
-                workspace.scenario.setInjected(reached.getInt(random.nextInt(reached.size())), true);
+                // Every other set follows its own retries and fallbacks, whose rules were mostly seen under other
+                // inputs
+                // and histories.
+                IntList newFaults = IntArrayList.toList(reached.intStream().filter(earlierFaults::add));
+                IntList pool = tryCount % 2 == 0 || newFaults.isEmpty() ? reached : newFaults;
+                workspace.scenario.setInjected(pool.getInt(random.nextInt(pool.size())), true);
                 run = workspace.deriveRun(classIndex);
             }
             if (run.isPass() && sampled.add(new IncompleteRuns.Key(classIndex, new IntOpenHashSet(faults)))) {

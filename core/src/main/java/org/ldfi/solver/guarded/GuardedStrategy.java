@@ -217,12 +217,14 @@ public final class GuardedStrategy implements Strategy {
 
     @Override
     public List<String> getPromises() {
+        List<String> promises = new ArrayList<>(List.of("determinism", "structured"));
         if (store.getPartition().isAttributesTraced()) {
-            return List.of("determinism", "structured", "attributes_traced");
+            promises.add("attributes_traced");
+        } else if (!options.classBy().isEmpty()) {
+            promises.add("class_by");
         }
-        return options.classBy().isEmpty()
-                ? List.of("determinism", "structured")
-                : List.of("determinism", "structured", "class_by");
+        promises.addAll(store.getRulePromises());
+        return promises;
     }
 
     private void startRoundIfIdle() {

@@ -38,6 +38,7 @@ final class JobSolver {
     JobAnswer solveDomains(List<Lineage.Domain> domains, WorkspacePool workspaces) {
 
         try {
+            domains.forEach(domain -> domain.graph().checkPromises());
             if (job.hasSubproblem()) {
                 Workspace workspace = workspaces.acquireWorkspace(
                         domains.get(job.getSubproblem().getDomainIndex()));

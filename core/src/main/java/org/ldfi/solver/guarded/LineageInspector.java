@@ -103,7 +103,7 @@ public final class LineageInspector {
             State state = entry.getKey();
             if (listed.add(state.key)) {
                 out.add(new Explanation.Alternative(
-                        span, condition, describeAction(state), originsByState.get(state.key)));
+                        span, condition, describeAction(state), originsByState.get(state.getObservedKey())));
             }
             condition = String.join(", ", entry.getValue());
         }

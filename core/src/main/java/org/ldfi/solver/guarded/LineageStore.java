@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.ContractViolationException;
 import org.ldfi.lineage.graph.FragmentStore;
 import org.ldfi.lineage.graph.RequestPartition;
@@ -32,6 +33,7 @@ final class LineageStore {
     private int stateCount;
     private int version;
     private boolean offersProbes;
+    private @Nullable List<String> rulePromises;
 
     LineageStore(SearchOptions options) {
         partition = new RequestPartition(options.requests(), options.classBy());
@@ -85,10 +87,25 @@ final class LineageStore {
                 run.setLostSpans(parsed.getLostSpans());
             }
         }
+        if (parsed.hasFragment() && !experiment.isProbe()) {
+            pinRulePromises(parsed.getRulePromisesList());
+        }
         if (parsed.getStructured()) {
             addObservation(parsed, countedIndex);
         }
         return parsed.getStructured() || experiment.isProbe() || judgement.outcome() == Outcome.MISSING_EVIDENCE;
+    }
+
+    private void pinRulePromises(List<String> names) {
+        if (rulePromises != null && !rulePromises.equals(names)) {
+            throw new ContractViolationException("one run promises " + rulePromises + ", and another " + names);
+        }
+        rulePromises = List.copyOf(names);
+    }
+
+    /** Returns the names of the {@link org.ldfi.model.RulePromises} that every complete run has declared. */
+    List<String> getRulePromises() {
+        return rulePromises == null ? List.of() : rulePromises;
     }
 
     void addProbedKeys(List<Long> keys) {
@@ -100,6 +117,7 @@ final class LineageStore {
         stores.values().forEach(store -> store.drainInto(unpublished));
         ByteString delta = unpublished
                 .setAttributesTraced(partition.isAttributesTraced())
+                .addAllRulePromises(getRulePromises())
                 .build()
                 .toByteString();
         unpublished.clear();

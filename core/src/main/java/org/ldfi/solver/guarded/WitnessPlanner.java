@@ -93,6 +93,8 @@ final class WitnessPlanner {
             candidates.addInjected(witness.classIndex, hypotheses, findAnchor(proposal.witnessPath()));
         } else {
             candidates.markWitnessed(key);
+            // The other job may reach its work limit first, and the size must not count as determined then.
+            candidates.recordBlocking(witness.classIndex);
         }
     }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Promises;
+import org.ldfi.model.RulePromises;
 import org.ldfi.model.Span;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -121,18 +122,27 @@ public final class EvidenceReader {
         expectToken(json, JsonToken.START_OBJECT, "promises", "an object");
         boolean equalInputs = false;
         boolean fixedTiming = false;
+        boolean endpointBehavior = false;
+        boolean independentAttempts = false;
         List<String> stateKeys = null;
         List<String> checkKeys = null;
         for (String field = readFieldName(json); field != null; field = readFieldName(json)) {
             switch (field) {
                 case "equal_inputs" -> equalInputs = readBoolean(json, field);
                 case "fixed_timing" -> fixedTiming = readBoolean(json, field);
+                case RulePromises.ENDPOINT_BEHAVIOR -> endpointBehavior = readBoolean(json, field);
+                case RulePromises.INDEPENDENT_ATTEMPTS -> independentAttempts = readBoolean(json, field);
                 case "state" -> stateKeys = JsonValues.readStrings(json, field);
                 case "check" -> checkKeys = JsonValues.readStrings(json, field);
                 default -> json.skipChildren();
             }
         }
-        return new Promises(equalInputs, fixedTiming, stateKeys, checkKeys);
+        return new Promises(
+                equalInputs,
+                fixedTiming,
+                stateKeys,
+                checkKeys,
+                new RulePromises(endpointBehavior, independentAttempts));
     }
 
     private static List<Evidence> readTraces(JsonParser json) throws MalformedAnswerException {

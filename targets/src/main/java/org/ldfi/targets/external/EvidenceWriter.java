@@ -62,6 +62,12 @@ public final class EvidenceWriter {
         writeOptional(json, "nondeterminism", evidence.nondeterminism());
         json.writeBooleanProperty("structured", evidence.structured());
         json.writeBooleanProperty("attributes_traced", evidence.attributesTraced());
+        List<String> rulePromises = evidence.promises().rules().listNames();
+        if (!rulePromises.isEmpty()) {
+            json.writeObjectPropertyStart("promises");
+            rulePromises.forEach(name -> json.writeBooleanProperty(name, true));
+            json.writeEndObject();
+        }
         json.writeArrayPropertyStart("spans");
         evidence.spans().forEach(span -> writeSpan(json, span, evidence.structured()));
         json.writeEndArray().writeEndObject();
@@ -99,6 +105,7 @@ public final class EvidenceWriter {
             }
             writeOptional(json, "input", rpc.input());
             writeOptional(json, "endpoint", rpc.endpoint());
+            writeOptional(json, "payload", rpc.payload());
             writeOptional(json, "zone", rpc.destination().zone());
             writeOptional(json, "host", rpc.destination().host());
             if (rpc.destination().serviceDelayMs() != 0) {

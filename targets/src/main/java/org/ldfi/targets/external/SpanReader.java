@@ -36,6 +36,7 @@ final class SpanReader {
     private @Nullable String input;
     private @Nullable String instance;
     private @Nullable String endpoint;
+    private @Nullable String payload;
     private @Nullable String zone;
     private @Nullable String host;
     private @Nullable Long serviceDelayMs;
@@ -87,6 +88,7 @@ final class SpanReader {
             case "input" -> input = readString(json, field);
             case "instance" -> instance = readString(json, field);
             case "endpoint" -> endpoint = readString(json, field);
+            case "payload" -> payload = readIfString(json);
             case "zone" -> zone = readIfString(json);
             case "host" -> host = readIfString(json);
             case "service_delay_ms" -> serviceDelayMs = readLong(json, field);
@@ -167,7 +169,8 @@ final class SpanReader {
                         Objects.requireNonNullElse(latencyMs, SpanKind.Rpc.NOT_REPORTED),
                         input,
                         endpoint,
-                        serviceDelayMs == null ? Destination.NONE : new Destination(zone, host, serviceDelayMs));
+                        serviceDelayMs == null ? Destination.NONE : new Destination(zone, host, serviceDelayMs),
+                        payload);
             case "deadline" -> new SpanKind.Deadline(requireField(timeoutMs, "timeout_ms"));
             case "race" ->
                 new SpanKind.Race(

@@ -144,7 +144,7 @@ final class RuleEvaluation {
             if (guard == ANY_GUARD) {
                 enterAnyState(state, extended);
             } else {
-                enterState(Keys.getStateKey(state.key, guard), state.getSuccessor(guard), extended);
+                enterState(state.getHypothesisKey(guard), state.getSuccessor(guard), extended);
             }
         }
     }
@@ -165,7 +165,7 @@ final class RuleEvaluation {
         RaceBounds bounds = new RaceBounds(kind, scenario.getGraph().getResults(), scenario.getMeter(), budget);
         for (SpanKind.Race.Branch branch : RaceTally.sortBranches(kind)) {
             long guard = RaceTally.getGuard(branch.name());
-            long key = Keys.getStateKey(race.key, guard);
+            long key = race.getHypothesisKey(guard);
             State state = race.getSuccessor(guard);
             Bound[] starts = listener == null ? NONE : bounds.boundStart(branch.offsetMs());
             if (listener != null && starts.length > 0) {

@@ -244,7 +244,7 @@ final class Evaluator {
             return evaluateChild(state.children[0], site, Counts.NONE);
         }
         RunTable table = new RunTable(1);
-        table.addRuns(Derivation.UNKNOWN, createHypothesis(Keys.getStateKey(race.key, RaceTally.getGuard(name))));
+        table.addRuns(Derivation.UNKNOWN, createHypothesis(race.getHypothesisKey(RaceTally.getGuard(name))));
         return table;
     }
 
@@ -319,7 +319,7 @@ final class Evaluator {
     private void followGuard(State state, long guard, RunTable prefixes, Site site, RunTable ends) {
         State successor = guard == NEVER_ENDS ? null : state.getSuccessor(guard);
         if (successor == null) {
-            Runs hypothesis = guard == NEVER_ENDS ? null : createHypothesis(Keys.getStateKey(state.key, guard));
+            Runs hypothesis = guard == NEVER_ENDS ? null : createHypothesis(state.getHypothesisKey(guard));
             if (hypothesis != null || guard == NEVER_ENDS) {
                 appendToEach(prefixes, hypothesis, Derivation.UNKNOWN, ends);
             }

@@ -1,0 +1,100 @@
+package org.ldfi.lineage.graph;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.ldfi.lineage.SpanNames;
+import org.ldfi.model.SpanKind;
+
+/** The <em>routes</em> of one graph: the {@code instance} and {@code input} of each attempt of each handler. */
+final class RouteTable {
+    private final long graphKey;
+    private final Long2ObjectMap<SpanKind.Rpc> routesByKey = new Long2ObjectOpenHashMap<>();
+
+    RouteTable(long graphKey) {
+        this.graphKey = graphKey;
+    }
+
+    /** Returns a key of the service, the endpoint and the payload of {@code attempt}. */
+    static long computeCalleeKey(ChildSpec attempt) {
+        SpanKind.Rpc rpc = (SpanKind.Rpc) attempt.kind();
+        long key = Keys.combine(
+                Keys.hashText(SpanNames.getServiceName(rpc.instance())),
+                Keys.hashText(
+                        Objects.requireNonNullElseGet(rpc.endpoint(), () -> SpanNames.getCallName(attempt.name()))));
+        return Keys.combine(key, Keys.hashText(rpc.payload()));
+    }
+
+    /** Returns {@code action} with the key of each attempt's callee in place of its route. */
+    static Action removeRoutes(Action action) {
+        return replaceAttempts(action, attempt -> {
+            SpanKind.Rpc rpc = (SpanKind.Rpc) attempt.kind();
+            return new SpanKind.Rpc(
+                    Long.toHexString(computeCalleeKey(attempt)), rpc.timeoutMs(), rpc.latencyMs(), null);
+        });
+    }
+
+    /** Adds the routes that {@code rule} took in {@code action}, and returns whether they agree with the earlier ones. */
+    boolean addRoutes(Rule rule, Action action) {
+        return streamAttempts(action).allMatch(attempt -> {
+            SpanKind.Rpc rpc = (SpanKind.Rpc) attempt.kind();
+            SpanKind.Rpc earlier = routesByKey.putIfAbsent(computeRouteKey(rule, attempt), rpc);
+            return earlier == null
+                    || (earlier.instance().equals(rpc.instance()) && Objects.equals(earlier.input(), rpc.input()));
+        });
+    }
+
+    /** Returns a key of the routes that {@code rule} needs for {@code action} and no run has shown, or 0 if there are none. */
+    long hashMissingRoutes(Rule rule, Action action) {
+        return streamAttempts(action)
+                .mapToLong(attempt -> computeRouteKey(rule, attempt))
+                .filter(key -> !routesByKey.containsKey(key))
+                .sum();
+    }
+
+    /** Returns {@code action} with the routes of {@code rule}, none of which may be missing. */
+    Action applyRoutes(Rule rule, Action action) {
+        return replaceAttempts(action, attempt -> {
+            SpanKind.Rpc rpc = (SpanKind.Rpc) attempt.kind();
+            SpanKind.Rpc route = routesByKey.get(computeRouteKey(rule, attempt));
+            return new SpanKind.Rpc(route.instance(), rpc.timeoutMs(), rpc.latencyMs(), route.input(), rpc.endpoint())
+                    .withPayload(rpc.payload());
+        });
+    }
+
+    private long computeRouteKey(Rule rule, ChildSpec attempt) {
+        return Keys.combine(
+                Keys.combine(graphKey, rule.getHandler().key),
+                Keys.combine(Keys.hashText(attempt.name()), computeCalleeKey(attempt)));
+    }
+
+    private static Stream<ChildSpec> streamAttempts(Action action) {
+        return action instanceof Action.Stage stage ? streamAttempts(stage.children()) : Stream.empty();
+    }
+
+    private static Stream<ChildSpec> streamAttempts(List<ChildSpec> specs) {
+        return specs.stream()
+                .flatMap(spec ->
+                        spec.kind() instanceof SpanKind.Rpc ? Stream.of(spec) : streamAttempts(spec.operands()));
+    }
+
+    private static Action replaceAttempts(Action action, Function<ChildSpec, SpanKind> replacer) {
+        return action instanceof Action.Stage stage
+                ? new Action.Stage(stage.number(), replaceAttempts(stage.children(), replacer), stage.timing())
+                : action;
+    }
+
+    private static List<ChildSpec> replaceAttempts(List<ChildSpec> specs, Function<ChildSpec, SpanKind> replacer) {
+        return specs.stream()
+                .map(spec -> new ChildSpec(
+                        spec.name(),
+                        spec.offsetMs(),
+                        spec.group(),
+                        spec.kind() instanceof SpanKind.Rpc ? replacer.apply(spec) : spec.kind(),
+                        replaceAttempts(spec.operands(), replacer)))
+                .toList();
+    }
+}
