@@ -1,6 +1,6 @@
 # Evidence from which each endpoint is learned once
 
-This entry fixes the format. ldfi does not read these fields yet: they enter docs/targets.md and the schema with the search that uses them.
+This entry has the reasons for the format, and how the search uses it. docs/targets.md is the reference.
 
 ## The problem
 
@@ -39,13 +39,12 @@ An `rpc` span's `payload` is a digest of that part of its `input` which decides 
 | **rule** | name, stage, offset, group, `endpoint`, `payload`, `timeout_ms`, `latency_ms`, and the callee's service | The caller's service, `endpoint` and `payload`, and the results of the earlier children |
 | **route** | `instance` with its zone and host, and `input` | The seed, the caller's service, `endpoint` and `input`, and the attempt's name |
 
-- All other spans belong to the rule. So seeds, flows and call paths share rules, and only routes are learned for each.
+- All other spans belong to the rule. So seeds and call paths share rules, and only routes are learned for each.
 - A handler without `payload` has the rule of its `input` and seed, as now. One unusual service thus costs only its own rules.
-- The root's `input` names the flow, and is the key of the root's rule and routes.
 - A target that routes by the caller's zone, or by the number of the enclosing attempt, puts that into `input`.
 - A target cannot make the promise if a retry's instance depends on why the earlier attempt failed, or if a caller's counter keys name the instance that it chose.
-- A route that no run has shown is a hypothesis. It is never guessed. A set needs it only if one of its faults selects by instance, zone or host.
-- Shared rules can form a cycle, so the depth is no longer in a rule's key. The compiler unfolds rules along routes, which are finite.
+- A route that no run has shown is a hypothesis. It is never guessed.
+- Shared rules can form a cycle, so the depth is not in their keys. The graph unfolds them along routes, which are finite.
 
 ### `independent_attempts`
 

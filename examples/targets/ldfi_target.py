@@ -6,7 +6,7 @@ import importlib.util
 import json
 import sys
 import sysconfig
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -191,11 +191,18 @@ def identify_build(version: str | None) -> dict[str, str]:
     return {"source_digest": digest_sources(), **({"version": version} if version else {})}
 
 
-def serve_experiments(run_experiment: Callable[[Experiment], Span], version: str | None = None) -> None:
+def serve_experiments(
+    run_experiment: Callable[[Experiment], Span],
+    version: str | None = None,
+    promises: Iterable[str] = (),
+    digests: dict[str, Any] | None = None,
+) -> None:
     """Answers each input line with the span tree that `run_experiment` returns, until the input ends.
 
-    The root's result is "pass", or the reason for the failure.
+    The root's result is "pass", or the reason for the failure. `promises` may hold "endpoint_behavior" and
+    "independent_attempts". `digests` is the answer's field of that name.
     """
+    declared_promises = dict.fromkeys(promises, True)
     build = identify_build(version)
     for line in sys.stdin:
         message = json.loads(line)
@@ -208,6 +215,8 @@ def serve_experiments(run_experiment: Callable[[Experiment], Span], version: str
             **build,
             "structured": True,
             "attributes_traced": True,
+            "promises": declared_promises,
+            "digests": digests,
             "spans": [encoder.encode_span(span, parent) for span, parent in root.walk_tree()],
         }
         write_answer(answer)

@@ -10,12 +10,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.ldfi.differential.BaselineCampaigns;
 import org.ldfi.differential.Opacity;
 import org.ldfi.differential.OptionsBuilder;
 import org.ldfi.differential.ParallelCampaign;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.mesh.emulator.PlainEmulator;
+import org.ldfi.meshfile.MeshDigests;
 import org.ldfi.meshfile.MeshFile;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultKind;
@@ -102,6 +104,11 @@ public final class CampaignBenchmark implements Callable<Integer> {
     @Option(names = "--flat-attempts", description = "One span holds all attempts of a call.")
     private boolean hasFlatAttempts;
 
+    @Option(
+            names = "--changed-mesh",
+            description = "A second campaign runs on this mesh, with the first as its baseline.")
+    private Path changedMeshFile;
+
     private int printedSize = -1;
     private int printedRound;
 
@@ -114,26 +121,44 @@ public final class CampaignBenchmark implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Mesh mesh = MeshFile.read(meshFile);
+        Search search = runCampaign(mesh, createOptions(mesh));
+        boolean isExpected = expectedFile == null || compareWithExpectedFile(search);
+        if (changedMeshFile != null) {
+            runCampaign(MeshFile.read(changedMeshFile), BaselineCampaigns.createWarmOptions(search));
+        }
+        return isExpected ? 0 : 1;
+    }
+
+    private Target createTarget(Mesh mesh) {
         Target target = isPlain
                 ? new PlainEmulator(mesh, noisePercent)
                 : opacity.wrapTarget(
-                        Opacity.limitPromises(new Emulator(mesh), RulePromises.parseNames(promises), hasFlatAttempts),
+                        Opacity.limitPromises(
+                                new Emulator(mesh, MeshDigests.computeDigests(mesh)),
+                                RulePromises.parseNames(promises),
+                                hasFlatAttempts),
                         injectsOnly ? 0 : 1);
-        Target editedTarget = opaqueService == null ? target : Opacity.makeServiceOpaque(target, opaqueService);
+        return opaqueService == null ? target : Opacity.makeServiceOpaque(target, opaqueService);
+    }
+
+    private SearchOptions createOptions(Mesh mesh) {
         List<FaultKind> kinds = faultKinds == null
                 ? FaultKind.DEFAULTS
                 : faultKinds.stream().map(FaultKind::parse).toList();
-        SearchOptions options = new OptionsBuilder(
-                        mesh.requests().stream().limit(requestCount).toList(), maxFaults)
+        return new OptionsBuilder(mesh.requests().stream().limit(requestCount).toList(), maxFaults)
                 .setFilter(new FaultFilter(kinds, include, List.of()))
                 .setMode(mode)
                 .setPacking(packing)
                 .setAuditCount(auditCount)
                 .setWorkerCount(workerCount)
                 .build();
+    }
+
+    private Search runCampaign(Mesh mesh, SearchOptions options) throws InterruptedException {
+        Target target = createTarget(mesh);
         long startNanos = System.nanoTime();
         Search search = new Search(options, maxExperiments);
-        ParallelCampaign campaign = new ParallelCampaign(search, () -> editedTarget, experimentMs);
+        ParallelCampaign campaign = new ParallelCampaign(search, () -> target, experimentMs);
         campaign.runToEnd(schedule, threadCount, unused -> {
             if (search.getCompleteSize() != printedSize
                     || (isVerbose && search.getProgress().roundCount() != printedRound)) {
@@ -144,7 +169,7 @@ public final class CampaignBenchmark implements Callable<Integer> {
             printProgress(search, campaign.getStatistics(), startNanos);
         }
         printSummary(search);
-        return expectedFile == null || compareWithExpectedFile(search) ? 0 : 1;
+        return search;
     }
 
     private void printProgress(Search search, ParallelCampaign.Statistics statistics, long startNanos) {
@@ -181,6 +206,13 @@ public final class CampaignBenchmark implements Callable<Integer> {
                 search.getRequestClasses().size(),
                 search.getFindings().size(),
                 countsByPurpose);
+        System.out.println("by round: "
+                + search.streamExperiments(0)
+                        .collect(Collectors.groupingBy(
+                                CountedExperiment::round,
+                                TreeMap::new,
+                                Collectors.groupingBy(
+                                        CountedExperiment::purpose, TreeMap::new, Collectors.counting()))));
         search.getNotices().forEach(notice -> System.out.println("notice: " + notice));
         for (Finding finding : search.getFindings()) {
             System.out.printf(

@@ -140,12 +140,15 @@ final class ExplainCommand extends Subcommand {
                         ? "It uses only the alternatives of the fault-free run."
                         : "It uses those of the fault-free run, and these:");
         for (Explanation.Alternative alternative : explanation.alternatives()) {
-            ExperimentRecord shownBy = experiments.get(alternative.experimentIndex());
             printLine("  " + (alternative.span().isEmpty() ? "the run" : alternative.span()));
             printLine("    " + (alternative.condition().isEmpty() ? "" : "after " + alternative.condition() + ": ")
                     + alternative.action());
-            printLine("    shown by experiment " + (alternative.experimentIndex() + 1) + ": "
-                    + describeExperiment(shownBy));
+            int index = alternative.experimentIndex();
+            printLine(
+                    index < 0
+                            ? "    shown by the baseline, in which this service had the same digest"
+                            : "    shown by experiment " + (index + 1) + ": "
+                                    + describeExperiment(experiments.get(index)));
         }
     }
 

@@ -38,6 +38,7 @@ final class Manifests {
                         .clearWorkerCount()
                         .clearWarmStart()
                         .clearWarmProbes()
+                        .clearWarmLineage()
                         .clearAuditBudgetMs());
         if (isPinnedByContent(target.getSpecification())) {
             identity.getTargetBuilder().setDigest(target.getDigest());

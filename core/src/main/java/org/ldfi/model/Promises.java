@@ -2,6 +2,7 @@ package org.ldfi.model;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,13 +12,17 @@ import org.jspecify.annotations.Nullable;
  * @param fixedTiming whether handlers depend on time only through fixed timeouts and deadlines
  * @param stateKeys the counters that are all the state which handlers share, or null if that is not declared
  * @param checkKeys the counters that are all that the final check reads, or null if that is not declared
+ * @param serviceDigests a digest of all that decides each service's behaviour, with the client's under {@link #CLIENT}
  */
 public record Promises(
         boolean equalInputs,
         boolean fixedTiming,
         @Nullable List<String> stateKeys,
         @Nullable List<String> checkKeys,
-        RulePromises rules) {
+        RulePromises rules,
+        Map<String, String> serviceDigests) {
+    public static final String CLIENT = "";
+
     public static final Promises NONE = new Promises(false, false, null, null);
 
     public Promises(
@@ -25,11 +30,15 @@ public record Promises(
             boolean fixedTiming,
             @Nullable List<String> stateKeys,
             @Nullable List<String> checkKeys) {
-        this(equalInputs, fixedTiming, stateKeys, checkKeys, RulePromises.NONE);
+        this(equalInputs, fixedTiming, stateKeys, checkKeys, RulePromises.NONE, Map.of());
     }
 
     public static Promises ofRules(RulePromises rules) {
-        return new Promises(false, false, null, null, rules);
+        return new Promises(false, false, null, null, rules, Map.of());
+    }
+
+    public Promises withServiceDigests(Map<String, String> digests) {
+        return new Promises(equalInputs, fixedTiming, stateKeys, checkKeys, rules, digests);
     }
 
     /** Returns all four promises. */

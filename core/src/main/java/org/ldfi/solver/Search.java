@@ -109,8 +109,9 @@ public final class Search {
                 .limit(MAX_INHERITED_GUESS_COUNT)
                 .map(CountedExperiment::experiment)
                 .filter(experiment -> !experiment.isProbe());
+        // The warm lineage holds indexes into the warm start.
         SearchOptions warmOptions = options.withWarmStart(
-                Stream.concat(guesses, options.warmStart().stream()).toList(), List.of());
+                Stream.concat(options.warmStart().stream(), guesses).toList(), List.of(), options.warmLineage());
         host.startFirstStrategy(choice -> factory.createStrategy(choice, warmOptions, null, host));
         finishStep();
     }

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultFilter;
@@ -23,6 +24,7 @@ import org.ldfi.model.Request;
  * @param warmProbes the probe plans of the same earlier campaign
  * @param auditBudgetMs the time for auditing more than {@code auditCount} sets, if experiments are cheap; 0 for none
  * @param avoidsProbes whether the search only injects faults, even if the target offers probes
+ * @param warmLineage the facts of the same earlier campaign, which count where the target's digests are unchanged
  */
 public record SearchOptions(
         int maxFaults,
@@ -39,7 +41,8 @@ public record SearchOptions(
         int workerCount,
         List<ByteString> warmProbes,
         long auditBudgetMs,
-        boolean avoidsProbes) {
+        boolean avoidsProbes,
+        @Nullable ByteString warmLineage) {
     /** The reasoning that the search may use. */
     public enum Mode {
         GUARDED,
@@ -84,7 +87,8 @@ public record SearchOptions(
                 workerCount,
                 List.of(),
                 0,
-                false);
+                false,
+                null);
     }
 
     /** Returns the experiment whose answer gives the {@link TargetProfile}. */
@@ -105,7 +109,8 @@ public record SearchOptions(
                 && requestSet.contains(run.request());
     }
 
-    public SearchOptions withWarmStart(List<Experiment> experiments, List<ByteString> probePlans) {
+    public SearchOptions withWarmStart(
+            List<Experiment> experiments, List<ByteString> probePlans, @Nullable ByteString lineage) {
         return new SearchOptions(
                 maxFaults,
                 maxCrashes,
@@ -121,7 +126,8 @@ public record SearchOptions(
                 workerCount,
                 probePlans,
                 auditBudgetMs,
-                avoidsProbes);
+                avoidsProbes,
+                lineage);
     }
 
     public SearchOptions withAuditBudget(long budgetMs) {
@@ -140,7 +146,8 @@ public record SearchOptions(
                 workerCount,
                 warmProbes,
                 budgetMs,
-                avoidsProbes);
+                avoidsProbes,
+                warmLineage);
     }
 
     public SearchOptions withoutProbes() {
@@ -159,6 +166,7 @@ public record SearchOptions(
                 workerCount,
                 warmProbes,
                 auditBudgetMs,
-                true);
+                true,
+                warmLineage);
     }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
@@ -56,6 +57,7 @@ public final class SolverCodec {
                 .addAllWarmProbes(options.warmProbes())
                 .setAuditBudgetMs(options.auditBudgetMs())
                 .setAvoidsProbes(options.avoidsProbes())
+                .setWarmLineage(Objects.requireNonNullElse(options.warmLineage(), ByteString.EMPTY))
                 .build();
     }
 
@@ -96,7 +98,8 @@ public final class SolverCodec {
                 message.getWorkerCount(),
                 List.copyOf(message.getWarmProbesList()),
                 message.getAuditBudgetMs(),
-                message.getAvoidsProbes());
+                message.getAvoidsProbes(),
+                message.getWarmLineage().isEmpty() ? null : message.getWarmLineage());
     }
 
     public static TaskMessage encodeTask(Task task) {

@@ -47,7 +47,8 @@ public enum Opacity {
         return editTarget(
                 target,
                 evidence -> (isFlat ? EvidenceEdits.flattenAttempts(evidence) : evidence)
-                        .withPromises(Promises.ofRules(promises)),
+                        .withPromises(Promises.ofRules(promises)
+                                .withServiceDigests(evidence.promises().serviceDigests())),
                 true);
     }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.mesh.emulator.PlainEmulator;
+import org.ldfi.meshfile.MeshDigests;
 import org.ldfi.model.Fault;
 import org.ldfi.model.Request;
 import org.ldfi.model.Target;
@@ -16,7 +17,7 @@ final class EmulatorFactory implements TargetFactory {
 
     EmulatorFactory(Mesh mesh) {
         this.mesh = mesh;
-        this.emulator = new Emulator(mesh);
+        this.emulator = new Emulator(mesh, MeshDigests.computeDigests(mesh));
         this.target = emulator;
     }
 

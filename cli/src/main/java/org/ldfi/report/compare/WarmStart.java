@@ -1,20 +1,23 @@
 package org.ldfi.report.compare;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
+import org.ldfi.model.Interner;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
 import org.ldfi.report.store.CampaignDirectory;
@@ -24,12 +27,14 @@ import org.ldfi.solver.Purpose;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SearchWorker;
 
-/** Selects a baseline's experiments as first guesses for a new campaign. Their old results are not used. */
+/** Selects a baseline's experiments as first guesses for a new campaign, and passes on its lineage if it has digests. */
 public final class WarmStart {
     /** The experiments are part of the logged campaign definition, so their faults are bounded: about 20 MB. */
     private static final int MAX_FAULT_COUNT = 200_000;
     /** Each night inherits the experiments of the one before, obsolete ones too. A cold start ends that growth. */
     private static final double MAX_GROWTH_FACTOR = 1.25;
+
+    private static final int MAX_LINEAGE_BYTES = 20_000_000;
 
     private WarmStart() {}
 
@@ -49,39 +54,59 @@ public final class WarmStart {
         ToIntFunction<Request> findIndex = request -> nearestIndexes.computeIfAbsent(
                 request,
                 old -> options.requests().indexOf(sampledRequests.contains(old) ? old : findNearest(old, options)));
-        Set<Experiment> experiments = new LinkedHashSet<>();
+        Function<Experiment, Optional<Experiment>> toGuess =
+                old -> options.seeds().contains(old.seed())
+                                && old.faults().faults().stream().allMatch(isInScope)
+                                && faultCount.addAndGet(old.faults().size()) <= MAX_FAULT_COUNT
+                        ? Optional.of(new Experiment(
+                                old.seed(), options.requests().get(findIndex.applyAsInt(old.request())), old.faults()))
+                        : Optional.empty();
+        List<Optional<Experiment>> guessesByCountedIndex = new ArrayList<>();
         Set<Experiment> failingOrFaultFree = new LinkedHashSet<>();
         AtomicBoolean hasProbe = new AtomicBoolean();
         baseline.forEachExperiment(record -> {
             hasProbe.compareAndSet(false, record.purpose() == Purpose.PROBE);
-            if (isUseful(record, options)
-                    && options.seeds().contains(record.seed())
-                    && record.faults().faults().stream().allMatch(isInScope)
-                    && faultCount.addAndGet(record.faults().size()) <= MAX_FAULT_COUNT) {
-                Experiment experiment = new Experiment(
-                        record.seed(), options.requests().get(findIndex.applyAsInt(record.request())), record.faults());
-                experiments.add(experiment);
-                if (record.faults().size() == 0
-                        || (record.purpose() != Purpose.PACK && record.outcome() != Outcome.PASS)) {
-                    failingOrFaultFree.add(experiment);
-                }
+            Optional<Experiment> guess =
+                    isUseful(record, options) ? toGuess.apply(record.toExperiment()) : Optional.empty();
+            guessesByCountedIndex.add(guess);
+            if (record.faults().size() == 0 || (record.purpose() != Purpose.PACK && record.outcome() != Outcome.PASS)) {
+                guess.ifPresent(failingOrFaultFree::add);
             }
         });
-        if (!hasProbe.get()) {
-            return options.withWarmStart(List.copyOf(experiments), List.of());
-        }
         // With the probes the search needs none of the other experiments. The packs of a baseline that had idle workers
         // show the handlers that run only under faults, which can then be probed a round sooner.
-        List<Experiment> packs = experiments.stream()
-                .filter(each -> each.faults().size() > options.maxFaults())
-                .toList();
+        Interner<Experiment> guesses = new Interner<>();
+        guessesByCountedIndex.stream()
+                .flatMap(Optional::stream)
+                .filter(guess -> !hasProbe.get()
+                        || failingOrFaultFree.contains(guess)
+                        || guess.faults().size() > options.maxFaults())
+                .forEach(guesses::internValue);
         SearchOptions earlier = baseline.readManifest().options();
+        List<ByteString> deltas = baseline.readLineageDeltas();
         List<ByteString> plans = SearchWorker.extractProbePlans(
                 earlier,
-                baseline.readLineageDeltas(),
+                deltas,
                 index -> findIndex.applyAsInt(earlier.requests().get(index)));
-        return options.withWarmStart(
-                Stream.concat(failingOrFaultFree.stream(), packs.stream()).toList(), plans);
+        Map<Integer, Optional<Experiment>> inheritedGuesses = new HashMap<>();
+        // Only a complete campaign has audited its lineage.
+        Optional<ByteString> lineage = baseline.readResult().completeUpTo() < earlier.maxFaults()
+                ? Optional.empty()
+                : SearchWorker.inspectLineage(earlier, deltas)
+                        .flatMap(inspector -> inspector.exportLineage(
+                                index -> guessesByCountedIndex
+                                        .get(index)
+                                        .map(guesses::internValue)
+                                        .orElse(-1),
+                                index -> inheritedGuesses
+                                        .computeIfAbsent(
+                                                index,
+                                                absent -> toGuess.apply(
+                                                        earlier.warmStart().get(index)))
+                                        .map(guesses::internValue)
+                                        .orElse(-1)))
+                        .filter(bytes -> bytes.size() <= MAX_LINEAGE_BYTES);
+        return options.withWarmStart(List.copyOf(guesses.getValues()), plans, lineage.orElse(null));
     }
 
     /** Returns the experiments of the last cold start in the chain of baselines that ends here, or 0 if it is unknown. */

@@ -31,7 +31,7 @@ final class NonNullIntrospector extends JacksonAnnotationIntrospector {
             FaultFilter.class,
             Set.of("given"),
             SearchOptions.class,
-            Set.of("warmProbes", "auditBudgetMs", "avoidsProbes"));
+            Set.of("warmProbes", "auditBudgetMs", "avoidsProbes", "warmLineage"));
 
     @Override
     public JsonSetter.Value findSetterInfo(MapperConfig<?> config, Annotated member) {

@@ -56,9 +56,9 @@ public final class StoreJson {
     @JsonIgnoreProperties("probe")
     interface ExperimentMixIn {}
 
-    /** The plans that ran are in the lineage file. */
+    /** The plans that ran and the facts that were reused are in the lineage file. */
     @JsonIgnoreProperties(
-            value = {"warmProbes", "warm_probes"},
+            value = {"warmProbes", "warm_probes", "warmLineage", "warm_lineage"},
             allowSetters = true)
     interface SearchOptionsMixIn {}
 

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.ldfi.model.RulePromises;
 import org.ldfi.model.ScopeLimit;
 import org.ldfi.report.store.CampaignResult;
+import org.ldfi.solver.guarded.GuardedStrategy;
 import org.ldfi.solver.inferred.InferredStrategy;
 
 /** The rows that the terminal and every report show under the verdict, in words that need no knowledge of the search. */
@@ -118,7 +119,11 @@ public final class ResultFacts {
             case "averaged_delays" ->
                 "the reported times are noisy, and each delay equals the mean of its measurements";
             case "no_shared_state" -> "no call changes what a later call does; the search for such state found none";
-            default -> describeCounters(promise);
+            default ->
+                promise.startsWith(GuardedStrategy.DIGESTS_PROMISE)
+                        ? "code with the baseline's digest behaves as it did in the baseline's runs, which were reused ("
+                                + promise.substring(GuardedStrategy.DIGESTS_PROMISE.length()) + " digests)"
+                        : describeCounters(promise);
         };
     }
 

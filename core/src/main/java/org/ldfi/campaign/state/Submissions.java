@@ -109,6 +109,7 @@ public final class Submissions {
                 .clearWorkerCount()
                 .clearWarmStart()
                 .clearWarmProbes()
+                .clearWarmLineage()
                 .clearAuditBudgetMs()
                 .clearPacking()
                 .build();

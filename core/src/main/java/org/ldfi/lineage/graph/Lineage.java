@@ -9,14 +9,18 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.StubbedTraces;
 import org.ldfi.lineage.graph.proto.Fragment;
 import org.ldfi.lineage.graph.proto.IncompleteRun;
 import org.ldfi.lineage.graph.proto.LineageDelta;
 import org.ldfi.lineage.graph.proto.Observation;
+import org.ldfi.lineage.graph.proto.ReusableLineage;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultKind;
@@ -61,10 +65,10 @@ public final class Lineage {
     private final List<FaultKind> faultKinds;
     private final RequestPartition partition;
     private final Long2ObjectMap<LineageGraph> graphs = new Long2ObjectOpenHashMap<>();
-    private final Long2ObjectMap<SharedRules> sharedRulesByGroupKey = new Long2ObjectOpenHashMap<>();
     private final LineageGraph emptyGraph;
     private final LongSet probedKeys = new LongOpenHashSet();
     private final List<IncompleteRun> incompleteRuns = new ArrayList<>();
+    private SharedRules sharedRules = new SharedRules(RulePromises.NONE, Map.of());
 
     public Lineage(List<Long> seeds, List<Request> requests, List<String> classBy, List<FaultKind> faultKinds) {
         this.seeds = seeds;
@@ -80,12 +84,15 @@ public final class Lineage {
             return;
         }
         partition.addTests(delta.getAttributesTraced(), delta.getAttributeTestsList());
-        RulePromises promises = RulePromises.parseNames(delta.getRulePromisesList());
-        for (Fragment fragment : delta.getFragmentsList()) {
-            graphs.computeIfAbsent(fragment.getGraphKey(), key -> createGraph(key, promises))
-                    .addFragment(fragment);
+        if (graphs.isEmpty()) {
+            sharedRules =
+                    new SharedRules(RulePromises.parseNames(delta.getRulePromisesList()), delta.getServiceDigestsMap());
+            sharedRules.importFacts(delta.getReused());
         }
-        if (promises.equals(RulePromises.NONE)) {
+        for (Fragment fragment : delta.getFragmentsList()) {
+            graphs.computeIfAbsent(fragment.getGraphKey(), this::createGraph).addFragment(fragment);
+        }
+        if (!sharedRules.isActive()) {
             delta.getFragmentsList()
                     .forEach(fragment -> graphs.get(fragment.getGraphKey()).finishRevision());
         } else if (delta.getFragmentsCount() > 0) {
@@ -95,13 +102,26 @@ public final class Lineage {
         probedKeys.addAll(delta.getProbedKeysList());
     }
 
-    private LineageGraph createGraph(long graphKey, RulePromises promises) {
+    private LineageGraph createGraph(long graphKey) {
         // A graph of untraced requests holds one seed and one class, and shares with no other.
-        long groupKey = partition.isAttributesTraced() ? 0 : graphKey;
-        return new LineageGraph(
-                faultKinds,
-                graphKey,
-                sharedRulesByGroupKey.computeIfAbsent(groupKey, key -> new SharedRules(promises)));
+        return new LineageGraph(faultKinds, graphKey, partition.isAttributesTraced() ? 0 : graphKey, sharedRules);
+    }
+
+    /**
+     * Returns the facts that a later campaign may reuse, or nothing if the target reports no digests.
+     *
+     * @param guessFinder returns the index of an experiment that shows a fact in that campaign's warm start, or -1
+     */
+    public Optional<ReusableLineage> exportFacts(ToIntFunction<FactSource> guessFinder) {
+        return sharedRules.serviceDigests.isEmpty()
+                ? Optional.empty()
+                : Optional.of(sharedRules
+                        .exportFacts(guessFinder)
+                        .setAttributesTraced(partition.isAttributesTraced())
+                        .addAllAttributeTests(partition.getTests().stream()
+                                .map(ActionCodec::encodeTest)
+                                .toList())
+                        .build());
     }
 
     /** Returns domains that together hold each seed and request class once, in the same order in every process. */
@@ -131,6 +151,9 @@ public final class Lineage {
                 .setStructured(evidence.structured())
                 .setAttributesTraced(evidence.attributesTraced())
                 .addAllRulePromises(evidence.promises().rules().listNames());
+        if (!evidence.promises().serviceDigests().equals(sharedRules.serviceDigests)) {
+            observation.putAllServiceDigests(new TreeMap<>(evidence.promises().serviceDigests()));
+        }
         addNewTests(List.of(evidence), observation);
         if (reportUnmodeledSpan(evidence, observation)) {
             return observation.build();

@@ -64,12 +64,12 @@ public final class LineageGraph {
     private record Instance(String name) {}
 
     LineageGraph(List<FaultKind> faultKinds) {
-        this(faultKinds, 0, new SharedRules(RulePromises.NONE));
+        this(faultKinds, 0, 0, new SharedRules(RulePromises.NONE, Map.of()));
     }
 
-    LineageGraph(List<FaultKind> faultKinds, long graphKey, SharedRules sharedRules) {
+    LineageGraph(List<FaultKind> faultKinds, long graphKey, long groupKey, SharedRules sharedRules) {
         this.faultKinds = faultKinds;
-        sharing = new RuleSharing(this, graphKey, sharedRules);
+        sharing = new RuleSharing(this, graphKey, groupKey, sharedRules);
         root = getOrCreateRule(RuleScope.ROOT, sharing.getRootKey());
     }
 

@@ -40,6 +40,10 @@ public final class RequestPartition {
         return attributesTraced;
     }
 
+    Set<SpanKind.AttributeTest> getTests() {
+        return tests;
+    }
+
     boolean hasTest(SpanKind.AttributeTest test) {
         return tests.contains(test);
     }

@@ -1,7 +1,5 @@
 package org.ldfi.lineage.graph;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -12,9 +10,10 @@ import org.ldfi.model.SpanKind;
 /** The <em>routes</em> of one graph: the {@code instance} and {@code input} of each attempt of each handler. */
 final class RouteTable {
     private final long graphKey;
-    private final Long2ObjectMap<SpanKind.Rpc> routesByKey = new Long2ObjectOpenHashMap<>();
+    private final SharedRules sharedRules;
 
-    RouteTable(long graphKey) {
+    RouteTable(long graphKey, SharedRules sharedRules) {
+        this.sharedRules = sharedRules;
         this.graphKey = graphKey;
     }
 
@@ -37,21 +36,28 @@ final class RouteTable {
         });
     }
 
-    /** Adds the routes that {@code rule} took in {@code action}, and returns whether they agree with the earlier ones. */
-    boolean addRoutes(Rule rule, Action action) {
-        return streamAttempts(action).allMatch(attempt -> {
+    /** Adds the routes that {@code state} has shown, and returns whether they agree with the earlier ones. */
+    boolean addRoutes(State state) {
+        return streamAttempts(state.action).allMatch(attempt -> {
             SpanKind.Rpc rpc = (SpanKind.Rpc) attempt.kind();
-            SpanKind.Rpc earlier = routesByKey.putIfAbsent(computeRouteKey(rule, attempt), rpc);
-            return earlier == null
-                    || (earlier.instance().equals(rpc.instance()) && Objects.equals(earlier.input(), rpc.input()));
+            FactSource source = FactSource.ofState(
+                    state, List.of(state.rule.getService(), SpanNames.getServiceName(rpc.instance())));
+            return sharedRules.addRoute(
+                    computeRouteKey(state.rule, attempt), new SharedRules.Route(rpc.instance(), rpc.input(), source));
         });
+    }
+
+    /** Returns the services that {@code action} calls. */
+    static Stream<String> streamCallees(Action action) {
+        return streamAttempts(action)
+                .map(attempt -> SpanNames.getServiceName(((SpanKind.Rpc) attempt.kind()).instance()));
     }
 
     /** Returns a key of the routes that {@code rule} needs for {@code action} and no run has shown, or 0 if there are none. */
     long hashMissingRoutes(Rule rule, Action action) {
         return streamAttempts(action)
                 .mapToLong(attempt -> computeRouteKey(rule, attempt))
-                .filter(key -> !routesByKey.containsKey(key))
+                .filter(key -> sharedRules.findRoute(key) == null)
                 .sum();
     }
 
@@ -59,7 +65,7 @@ final class RouteTable {
     Action applyRoutes(Rule rule, Action action) {
         return replaceAttempts(action, attempt -> {
             SpanKind.Rpc rpc = (SpanKind.Rpc) attempt.kind();
-            SpanKind.Rpc route = routesByKey.get(computeRouteKey(rule, attempt));
+            SharedRules.Route route = Objects.requireNonNull(sharedRules.findRoute(computeRouteKey(rule, attempt)));
             return new SpanKind.Rpc(route.instance(), rpc.timeoutMs(), rpc.latencyMs(), route.input(), rpc.endpoint())
                     .withPayload(rpc.payload());
         });

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.model.RulePromises;
 import org.ldfi.model.SpanKind;
 
 /**
@@ -23,29 +23,32 @@ final class RuleSharing {
 
     private final LineageGraph graph;
     private final long graphKey;
+    private final long groupKey;
     private final SharedRules sharedRules;
     private final RouteTable routes;
 
     /** The states that can have successors, oldest first. */
     private final List<State> innerStates = new ArrayList<>();
 
-    RuleSharing(LineageGraph graph, long graphKey, SharedRules sharedRules) {
+    /** @param groupKey equal for the graphs that may share the rules of their endpoints */
+    RuleSharing(LineageGraph graph, long graphKey, long groupKey, SharedRules sharedRules) {
+        this.groupKey = groupKey;
         this.graph = graph;
         this.graphKey = graphKey;
         this.sharedRules = sharedRules;
-        routes = new RouteTable(graphKey);
+        routes = new RouteTable(graphKey, sharedRules);
     }
 
     /** Returns the {@link Rule#endpointKey} of the root. */
     long getRootKey() {
-        return sharedRules.promises.endpointBehavior() ? RuleScope.ROOT.key() : 0;
+        return sharedRules.promises.endpointBehavior() ? Keys.combine(groupKey, RuleScope.ROOT.key()) : 0;
     }
 
     /** Returns the {@link Rule#endpointKey} below {@code child}, given that of its parent. */
     long enterChild(long parentKey, ChildSpec child) {
         if (child.kind() instanceof SpanKind.Rpc rpc) {
             return sharedRules.promises.endpointBehavior() && rpc.payload() != null && rpc.input() != null
-                    ? RouteTable.computeCalleeKey(child)
+                    ? Keys.combine(groupKey, RouteTable.computeCalleeKey(child))
                     : 0;
         }
         String input = child.kind() instanceof SpanKind.Internal internal ? internal.input() : null;
@@ -69,23 +72,28 @@ final class RuleSharing {
         long sourceKey = source == null ? 0 : source.sharedKey;
         long sharedGuard = source == null ? getSharedKey(rule) : guard;
         registerState(state, Keys.getStateKey(sourceKey, sharedGuard));
-        if (rule.endpointKey != 0 && !routes.addRoutes(rule, state.action)) {
+        if (rule.endpointKey != 0 && !routes.addRoutes(state)) {
             return describeViolation(rule, "routed one attempt in two ways under the same input");
         }
-        SharedRules.Example example = new SharedRules.Example(state, computeActionKey(rule, state.action));
-        return sharedRules.addAlternative(sourceKey, sharedGuard, example)
+        // Without separate routes, the action names the instances of its callees.
+        Stream<String> callees = rule.endpointKey == 0 ? RouteTable.streamCallees(state.action) : Stream.empty();
+        FactSource factSource = FactSource.ofState(
+                state,
+                Stream.concat(Stream.of(rule.getService()), callees).distinct().toList());
+        return sharedRules.addAlternative(new SharedRules.Alternative(
+                        sourceKey, sharedGuard, state.action, computeActionKey(rule, state.action), factSource))
                 ? null
                 : describeViolation(rule, "behaved in two ways after the same child results");
     }
 
     String describeViolation(Rule rule, String behavior) {
         return "a span of " + (rule.getDepth() == 0 ? "the client" : "service '" + rule.getService() + "'") + " "
-                + behavior + "; the target promises " + String.join(" and ", sharedRules.promises.listNames());
+                + behavior + "; " + sharedRules.describePromises();
     }
 
     /** Copies every shared alternative whose routes are known. Copies start further rules and have further successors. */
     void copyAlternatives() {
-        if (sharedRules.promises.equals(RulePromises.NONE)) {
+        if (!sharedRules.isActive()) {
             return;
         }
         List<Rule> rules = graph.getRules();
@@ -114,18 +122,18 @@ final class RuleSharing {
 
     private void copyAlternative(Rule rule, @Nullable State source, long guard) {
         long sourceKey = source == null ? 0 : source.sharedKey;
-        SharedRules.Example example = sharedRules.findExample(sourceKey, guard);
-        if (example == null) {
+        SharedRules.Alternative alternative = sharedRules.findAlternative(sourceKey, guard);
+        if (alternative == null) {
             return;
         }
-        Action action = example.state().action;
+        Action action = alternative.action();
         long missingKey = rule.endpointKey == 0 ? 0 : routes.hashMissingRoutes(rule, action);
         if (missingKey == 0 && rule.copyCount < MAX_COPIES_PER_RULE) {
             rule.copyCount++;
             Action routed = rule.endpointKey == 0 ? action : routes.applyRoutes(rule, action);
             State copy = graph.addState(
                     rule, source, source == null ? rule.key : guard, routed, ActionKeys.computeKey(routed));
-            copy.observedKey = example.state().key;
+            copy.observedKey = alternative.source().stateKey();
             registerState(copy, Keys.getStateKey(sourceKey, guard));
         } else if (source != null) {
             long hypothesisKey = missingKey == 0 ? Keys.getStateKey(source.key, guard) : missingKey;
@@ -139,7 +147,7 @@ final class RuleSharing {
 
     /** The guards of an opaque rule hold the keys of its callers' states. */
     private boolean isShared(Rule rule) {
-        return (rule.endpointKey != 0 || sharedRules.promises.independentAttempts()) && !rule.isOpaque();
+        return sharedRules.isActive() && !rule.isOpaque();
     }
 
     private long getSharedKey(Rule rule) {

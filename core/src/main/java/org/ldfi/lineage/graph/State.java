@@ -23,7 +23,7 @@ public final class State {
     /** Equal for the states that have the same successors, by the target's promises. */
     long sharedKey;
 
-    /** The key of the state that a run has shown: this one, or the one that {@link RuleSharing} has copied. */
+    /** The key of the state that a run has shown: this one, or the one that {@link RuleSharing} has copied, or {@link FactSource#REUSED}. */
     long observedKey;
 
     /** For the guards whose alternatives are known, and could not be copied here. */

@@ -2,6 +2,7 @@ package org.ldfi.mesh.emulator;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.service.CompiledMesh;
@@ -15,24 +16,38 @@ import org.ldfi.model.Fault;
 import org.ldfi.model.InputException;
 import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Probe;
+import org.ldfi.model.Promises;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 
 /** Runs a mesh in this process. It keeps no state between runs, so any number of threads may share one instance. */
 public final class Emulator implements Target {
     private final CompiledMesh mesh;
+    private final Map<String, String> serviceDigests;
 
     public Emulator(Mesh mesh) {
         this(new CompiledMesh(mesh));
     }
 
+    /** Creates an emulator whose evidence has {@code serviceDigests}, as {@link Promises} defines them. */
+    public Emulator(Mesh mesh, Map<String, String> serviceDigests) {
+        this(new CompiledMesh(mesh), serviceDigests);
+    }
+
     Emulator(CompiledMesh mesh) {
+        this(mesh, Map.of());
+    }
+
+    private Emulator(CompiledMesh mesh, Map<String, String> serviceDigests) {
+        this.serviceDigests = serviceDigests;
         this.mesh = mesh;
     }
 
     @Override
     public Evidence run(Experiment experiment) throws TargetException {
-        return VirtualNetwork.runExperiment(mesh, experiment, (network, localHost) -> new InProcessHosts(localHost));
+        Evidence evidence =
+                VirtualNetwork.runExperiment(mesh, experiment, (network, localHost) -> new InProcessHosts(localHost));
+        return evidence.withPromises(evidence.promises().withServiceDigests(serviceDigests));
     }
 
     @Override

@@ -39,6 +39,9 @@ import org.ldfi.solver.guarded.proto.ProposedRun;
  * true, because a derivation without hypotheses never changes. {@link JobPlanner} makes the choices that affect only time.
  */
 public final class GuardedStrategy implements Strategy {
+    /** Starts the promise that counts the digests under which the baseline's lineage was reused. */
+    public static final String DIGESTS_PROMISE = "digests: ";
+
     /** The number of distinct requests in the first round, which reveal the attribute tests sooner. */
     private static final int FIRST_ROUND_REQUESTS = 8;
 
@@ -104,8 +107,27 @@ public final class GuardedStrategy implements Strategy {
                             new Experiment(seed, options.requests().get(requests.nextSetBit(0)), FaultSet.EMPTY))
                     .forEach(experiment -> runs.requestRun(new Run(experiment, Purpose.CANDIDATE, 0)));
         }
+        runs.setMaxCount(Math.min(options.workerCount(), planner.getFirstWaveSize()));
+        offerGuesses(options.warmStart());
+    }
+
+    /**
+     * Runs the warm start's experiments that did not fit into the first round. Each result is reduced to what the lineage
+     * lacks, so before the first delta it would hold its whole trace.
+     */
+    private void offerRemainingGuesses() {
+        LineageReuse reuse = store.getReuse();
         runs.setMaxCount(planner.getFirstWaveSize());
-        List<Experiment> guesses = new ArrayList<>(options.warmStart());
+        if (reuse != null) {
+            offerGuesses(
+                    reuse.guessIndexes().stream().map(options.warmStart()::get).toList());
+        } else if (planner.getFirstWaveSize() == Integer.MAX_VALUE) {
+            offerGuesses(options.warmStart());
+        }
+    }
+
+    private void offerGuesses(List<Experiment> experiments) {
+        List<Experiment> guesses = new ArrayList<>(experiments);
         // The first packs show the most. A small set is a finding or a late witness, and its result is needed again.
         guesses.sort(Comparator.comparing(guess -> guess.faults().size() > options.maxFaults()));
         for (Experiment guess : guesses) {
@@ -224,6 +246,10 @@ public final class GuardedStrategy implements Strategy {
             promises.add("class_by");
         }
         promises.addAll(store.getRulePromises());
+        LineageReuse reuse = store.getReuse();
+        if (reuse != null) {
+            promises.add(DIGESTS_PROMISE + reuse.unchangedCount() + " of " + store.getDigestCount());
+        }
         return promises;
     }
 
@@ -241,6 +267,13 @@ public final class GuardedStrategy implements Strategy {
         context.publishDelta(store.drainDelta());
         publishedClassCount = getRequestClasses().size();
         runs = new RoundRuns(context, lastRound + 1);
+        if (store.getVersion() == 1) {
+            offerRemainingGuesses();
+            if (runs.getAwaitedCount() > 0) {
+                return;
+            }
+            runs.setMaxCount(Integer.MAX_VALUE);
+        }
         expectsProbes = planner.shouldProbe() && (probeCount == 0 || probeCount > roundProbeStart);
         roundProbeStart = probeCount;
         startGathering();
@@ -411,6 +444,8 @@ public final class GuardedStrategy implements Strategy {
         listingsBySize.forEach((size, listing) -> listing.sampleExperiments(options, context.getWorkerShare())
                 .forEach(experiment ->
                         runs.addSpareRun(new Run(experiment, Purpose.CANDIDATE, options.maxFaults() + 1))));
+        // Confirmations may have opened while the round was planned.
+        runs.limitMaxCount(planner.countWaveRuns(runs.getAwaitedCount()));
         planner.recordWave(requiredCount, runs.fillWave());
         if (candidateCount > 0 && runs.getCount() == 0 && !store.hasUnpublishedResult()) {
             fallBack("a fault set that has run cannot be derived from its own evidence");

@@ -222,12 +222,16 @@ final class JobPlanner {
      * round of packs, a second wave is better spent on the next round.
      */
     int startWave(int awaitedCount) {
+        waveSize = countWaveRuns(awaitedCount);
+        return waveSize;
+    }
+
+    int countWaveRuns(int awaitedCount) {
         int share = context.getWorkerShare();
         int otherCount = Math.min(context.countOpenRuns() - awaitedCount, (int) (MAX_DISPLACED_SHARE * share));
-        waveSize = shouldPack() && isRoundExpensive() && share >= PACKS_PER_ROUND
+        return shouldPack() && isRoundExpensive() && share >= PACKS_PER_ROUND
                 ? (int) (WAVE_SHARE * share) - otherCount
                 : Integer.MAX_VALUE;
-        return waveSize;
     }
 
     /** A second wave of an earlier campaign's experiments would show less than one that is planned from the first. */

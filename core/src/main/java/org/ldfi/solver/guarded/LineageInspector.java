@@ -9,18 +9,23 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import org.ldfi.lineage.graph.Action;
 import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Derivation;
+import org.ldfi.lineage.graph.FactSource;
 import org.ldfi.lineage.graph.FragmentStore;
 import org.ldfi.lineage.graph.Lineage;
 import org.ldfi.lineage.graph.LineageGraph;
 import org.ldfi.lineage.graph.State;
 import org.ldfi.lineage.graph.proto.LineageDelta;
+import org.ldfi.lineage.graph.proto.ReusableLineage;
 import org.ldfi.model.FaultSet;
 import org.ldfi.solver.RequestGroups;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SearchVersion;
 import org.ldfi.solver.SolverCodec;
 
 /** Answers questions about the stored lineage of a finished campaign. */
@@ -28,6 +33,7 @@ public final class LineageInspector {
     private final SearchOptions options;
     private final Lineage lineage;
     private final Long2IntOpenHashMap originsByState = new Long2IntOpenHashMap();
+    private boolean hasCurrentVersion;
 
     /** @param deltas the strategy's deltas, without their envelopes */
     public LineageInspector(SearchOptions options, List<ByteString> deltas) {
@@ -38,8 +44,28 @@ public final class LineageInspector {
             if (!delta.hasProbe()) {
                 lineage.mergeDelta(delta);
             }
+            hasCurrentVersion |= delta.getSearchVersion() == SearchVersion.CURRENT;
             delta.getFragmentsList().forEach(fragment -> FragmentStore.collectOrigins(fragment, originsByState));
         }
+    }
+
+    /**
+     * Returns the {@link SearchOptions#warmLineage} of a later campaign, or nothing if the target reports no digests, or
+     * another version of ldfi has run this campaign.
+     *
+     * @param countedGuessFinder maps the index of a counted experiment to its index in that campaign's warm start, or -1
+     * @param inheritedGuessFinder does so for an index in this campaign's warm start
+     */
+    public Optional<ByteString> exportLineage(
+            IntUnaryOperator countedGuessFinder, IntUnaryOperator inheritedGuessFinder) {
+        return lineage.exportFacts(source -> {
+                    if (source.stateKey() != FactSource.REUSED) {
+                        return countedGuessFinder.applyAsInt(originsByState.get(source.stateKey()));
+                    }
+                    return source.guessIndex() < 0 ? -1 : inheritedGuessFinder.applyAsInt(source.guessIndex());
+                })
+                .filter(facts -> hasCurrentVersion)
+                .map(ReusableLineage::toByteString);
     }
 
     /** Requires that the campaign is complete up to {@code size}. */
@@ -103,7 +129,10 @@ public final class LineageInspector {
             State state = entry.getKey();
             if (listed.add(state.key)) {
                 out.add(new Explanation.Alternative(
-                        span, condition, describeAction(state), originsByState.get(state.getObservedKey())));
+                        span,
+                        condition,
+                        describeAction(state),
+                        originsByState.getOrDefault(state.getObservedKey(), -1)));
             }
             condition = String.join(", ", entry.getValue());
         }

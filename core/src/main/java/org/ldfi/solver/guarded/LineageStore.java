@@ -14,11 +14,13 @@ import org.ldfi.lineage.graph.RequestPartition;
 import org.ldfi.lineage.graph.proto.IncompleteRun;
 import org.ldfi.lineage.graph.proto.LineageDelta;
 import org.ldfi.lineage.graph.proto.Observation;
+import org.ldfi.lineage.graph.proto.ReusableLineage;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SearchVersion;
 import org.ldfi.solver.SolverCodec;
 
 /** The coordinator's record of all observations, from which it publishes deltas. */
@@ -33,9 +35,14 @@ final class LineageStore {
     private int stateCount;
     private int version;
     private boolean offersProbes;
+    private Map<String, String> serviceDigests = Map.of();
+    private final @Nullable ByteString warmLineage;
+    private @Nullable LineageReuse reuse;
+    private boolean hasPublishedFragment;
     private @Nullable List<String> rulePromises;
 
     LineageStore(SearchOptions options) {
+        warmLineage = options.warmLineage();
         partition = new RequestPartition(options.requests(), options.classBy());
         for (int index = 0; index < options.requests().size(); index++) {
             requestIndexes.putIfAbsent(options.requests().get(index), index);
@@ -89,6 +96,7 @@ final class LineageStore {
         }
         if (parsed.hasFragment() && !experiment.isProbe()) {
             pinRulePromises(parsed.getRulePromisesList());
+            pinDigests(parsed.getServiceDigestsMap());
         }
         if (parsed.getStructured()) {
             addObservation(parsed, countedIndex);
@@ -103,6 +111,39 @@ final class LineageStore {
         rulePromises = List.copyOf(names);
     }
 
+    private void pinDigests(Map<String, String> reported) {
+        if (serviceDigests.isEmpty()) {
+            serviceDigests = reported;
+        } else if (!reported.isEmpty() && !reported.equals(serviceDigests)) {
+            throw new ContractViolationException("the target's digests differ between runs");
+        }
+    }
+
+    /** Returns what the first delta has taken from the baseline, or null if that is nothing. */
+    @Nullable
+    LineageReuse getReuse() {
+        return reuse;
+    }
+
+    int getDigestCount() {
+        return serviceDigests.size();
+    }
+
+    /** The keys of the baseline's facts have their meaning only under the same promises. */
+    private void reuseBaseline(ByteString bytes) {
+        ReusableLineage baseline = SolverCodec.parseMessage(ReusableLineage.parser(), bytes);
+        LineageReuse divided = LineageReuse.divideFacts(baseline, serviceDigests);
+        if (divided.validFacts().getAlternativesCount() > 0
+                && baseline.getRulePromisesList().equals(getRulePromises())
+                && baseline.getAttributesTraced() == partition.isAttributesTraced()) {
+            reuse = divided;
+            unpublished
+                    .setReused(divided.validFacts())
+                    .addAllAttributeTests(
+                            partition.addTests(partition.isAttributesTraced(), baseline.getAttributeTestsList()));
+        }
+    }
+
     /** Returns the names of the {@link org.ldfi.model.RulePromises} that every complete run has declared. */
     List<String> getRulePromises() {
         return rulePromises == null ? List.of() : rulePromises;
@@ -115,6 +156,13 @@ final class LineageStore {
     /** Returns what is new since the last call. */
     ByteString drainDelta() {
         stores.values().forEach(store -> store.drainInto(unpublished));
+        if (!hasPublishedFragment && unpublished.getFragmentsCount() > 0) {
+            hasPublishedFragment = true;
+            unpublished.putAllServiceDigests(serviceDigests).setSearchVersion(SearchVersion.CURRENT);
+            if (warmLineage != null) {
+                reuseBaseline(warmLineage);
+            }
+        }
         ByteString delta = unpublished
                 .setAttributesTraced(partition.isAttributesTraced())
                 .addAllRulePromises(getRulePromises())

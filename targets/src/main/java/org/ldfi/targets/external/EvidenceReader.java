@@ -11,7 +11,9 @@ import static org.ldfi.targets.external.JsonValues.requireField;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.LimitExceededException;
@@ -72,6 +74,7 @@ public final class EvidenceReader {
         boolean offersProbes = false;
         boolean offersStructuredProbes = false;
         Promises promises = Promises.NONE;
+        Map<String, String> digests = Map.of();
         List<Evidence> traces = List.of();
         List<String> missingFields = new ArrayList<>();
         Boolean passed = null;
@@ -100,6 +103,7 @@ public final class EvidenceReader {
                 case "structured_probes" -> offersStructuredProbes = readBoolean(json, field);
                 case "probes" -> offersProbes = readBoolean(json, field);
                 case "promises" -> promises = readPromises(json);
+                case "digests" -> digests = readDigests(json);
                 case "traces" -> traces = readTraces(json);
                 default -> json.skipChildren();
             }
@@ -110,7 +114,15 @@ public final class EvidenceReader {
         return new Answer(
                 requireField(id, "id"),
                 new Evidence(
-                        passed, reason, version, structured, attributesTraced, spans, nondeterminism, null, promises),
+                        passed,
+                        reason,
+                        version,
+                        structured,
+                        attributesTraced,
+                        spans,
+                        nondeterminism,
+                        null,
+                        promises.withServiceDigests(digests)),
                 structured ? offersStructuredProbes : offersProbes,
                 traces,
                 sourceDigest,
@@ -142,7 +154,29 @@ public final class EvidenceReader {
                 fixedTiming,
                 stateKeys,
                 checkKeys,
-                new RulePromises(endpointBehavior, independentAttempts));
+                new RulePromises(endpointBehavior, independentAttempts),
+                Map.of());
+    }
+
+    private static Map<String, String> readDigests(JsonParser json) throws MalformedAnswerException {
+        expectToken(json, JsonToken.START_OBJECT, "digests", "an object");
+        Map<String, String> digests = new HashMap<>();
+        for (String field = readFieldName(json); field != null; field = readFieldName(json)) {
+            switch (field) {
+                case "client" -> digests.put(Promises.CLIENT, readString(json, field));
+                case "services" -> {
+                    expectToken(json, JsonToken.START_OBJECT, field, "an object");
+                    for (String name = readFieldName(json); name != null; name = readFieldName(json)) {
+                        if (name.equals(Promises.CLIENT)) {
+                            throw new MalformedAnswerException("'digests' has a service with an empty name");
+                        }
+                        digests.put(name, readString(json, name));
+                    }
+                }
+                default -> json.skipChildren();
+            }
+        }
+        return digests;
     }
 
     private static List<Evidence> readTraces(JsonParser json) throws MalformedAnswerException {

@@ -23,6 +23,7 @@ import org.ldfi.model.FaultKind;
 import org.ldfi.model.InputException;
 import org.ldfi.model.OfferedKinds;
 import org.ldfi.model.Probe;
+import org.ldfi.model.Promises;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.build.BuildWatch;
@@ -52,6 +53,8 @@ public final class ExternalTarget implements Target {
     private int startGeneration;
     private boolean offersProbes;
     private List<String> declaredKinds = List.of();
+    /** Only the first answer of a process needs to have them. */
+    private Map<String, String> serviceDigests = Map.of();
     /** Whether an exit now cannot be the effect of a fault. */
     private volatile boolean isFirstRunWithoutFaults;
 
@@ -70,7 +73,8 @@ public final class ExternalTarget implements Target {
         offersProbes = answer.offersProbes();
         declaredKinds = answer.faultKinds();
         checkFaultKinds(experiment.faults().faults().stream().map(Fault::kind).toList());
-        return answer.evidence();
+        Promises promises = answer.evidence().promises();
+        return answer.evidence().withPromises(promises.withServiceDigests(serviceDigests));
     }
 
     @Override
@@ -112,6 +116,9 @@ public final class ExternalTarget implements Target {
         while (!buildWatch.confirmStart(startGeneration)) {
             stopProcess();
             answer = askProcess(question);
+        }
+        if (!answer.evidence().promises().serviceDigests().isEmpty()) {
+            serviceDigests = answer.evidence().promises().serviceDigests();
         }
         if (answer.sourceDigest() != null) {
             buildWatch.recordId(BuildWatch.SOURCE_DIGEST, answer.sourceDigest());

@@ -66,6 +66,8 @@ class EvidenceJsonTest {
             {"id": "1"}                                 | 'id' must be an integer
             {"id": 1, "outcome": "ok"}                  | 'outcome' must be
             {"id": 1, "structured": "true"}             | 'structured' must be true or false
+            {"id": 1, "digests": {"services": {"a": 1}}} | 'a' must be a string
+            {"id": 1, "promises": {"endpoint_behavior": 1}} | 'endpoint_behavior' must be true or false
             {"id": 1, "spans": [3]}                     | 'spans' must be an array of objects
             {"id": 1, "spans": [{"id": 0}]}             | spans[0]: 'name' is missing
             {"id": 1, "spans": [{"end_ms": 1.5}]}       | 'end_ms' must be an integer

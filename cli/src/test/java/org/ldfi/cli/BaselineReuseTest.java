@@ -1,0 +1,91 @@
+package org.ldfi.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.cli.CommandResult.runLdfi;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.ldfi.report.store.CampaignDirectory;
+
+/** With {@code --baseline}, the lineage of a service is reused while its digest is unchanged. */
+class BaselineReuseTest {
+    private static final String MESH = """
+            version: 1
+            entry: {call: gateway.play, attempts: 3, timeout_ms: 1000}
+            services:
+              gateway: {replicas: 3, endpoints: {play: {steps: [{call: store.get, attempts: 3, timeout_ms: 100}]}}}
+              store: {replicas: 3, endpoints: {get: {steps: [{call: disk.read, attempts: %d, timeout_ms: 9}]}}}
+              disk: {replicas: 3, endpoints: {read: {}}}
+            """;
+
+    /** The checkout example, whose payment service has the digest of its argument. */
+    private static final String TARGET_SCRIPT = """
+            import sys
+            from checkout import Checkout
+            from ldfi_target import serve_experiments
+            digests = {"client": "1", "services": {"stock": "1", "discount": "1", "payment": sys.argv[1]}}
+            serve_experiments(
+                lambda experiment: Checkout(experiment, sys.argv[1] == "idempotent").run_request(),
+                promises=["endpoint_behavior"],
+                digests=digests,
+            )
+            """;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void chainOfMeshesReusesTheUnchangedServicesAndFindsANewDefect() throws IOException {
+        Path safeMesh = Files.writeString(directory.resolve("safe.yaml"), MESH.formatted(3));
+        Path defectiveMesh = Files.writeString(directory.resolve("defective.yaml"), MESH.formatted(1));
+        runCampaign("first", List.of(safeMesh)).assertExitCode(ExitCode.OK);
+
+        CommandResult second = runCampaign("second", List.of(safeMesh, "--baseline", directory.resolve("first")));
+        CommandResult third = runCampaign("third", List.of(defectiveMesh, "--baseline", directory.resolve("second")));
+
+        runCampaign("cold", List.of(defectiveMesh)).assertExitCode(ExitCode.FINDINGS);
+        second.assertExitCode(ExitCode.OK);
+        assertThat(second.out()).contains("4 of 4 digests");
+        assertThat(CampaignDirectory.open(directory.resolve("second"))
+                        .readResult()
+                        .experimentCount())
+                .isLessThanOrEqualTo(2);
+        assertThat(runLdfi("explain", directory.resolve("second"), "--fault", "drop-request:gateway.play@1")
+                        .out())
+                .contains("shown by the baseline");
+        assertThat(third.out()).contains("3 of 4 digests");
+        assertThat(listSets("third")).isNotEmpty().isEqualTo(listSets("cold"));
+    }
+
+    @Test
+    void commandWithAChangedDigestIsLearnedAgain() throws IOException {
+        Path script = Files.writeString(directory.resolve("target.py"), TARGET_SCRIPT);
+        String command = "PYTHONPATH='"
+                + Examples.findFile("targets/checkout.py").getParent() + "' python3 -B '" + script + "' ";
+        runCampaign("first", List.of("--target-command", command + "idempotent"))
+                .assertExitCode(ExitCode.OK);
+
+        CommandResult second = runCampaign(
+                "second", List.of("--target-command", command + "plain", "--baseline", directory.resolve("first")));
+
+        second.assertExitCode(ExitCode.FINDINGS);
+        assertThat(second.out()).contains("3 of 4 digests", "an endpoint behaves alike for every caller");
+        assertThat(listSets("second")).contains("drop-response:payment.charge@1");
+    }
+
+    private CommandResult runCampaign(String name, List<Object> options) {
+        List<Object> arguments = new ArrayList<>(
+                List.of("run", "--max-faults=2", "--audit=0", "--workers=2", "-o", directory.resolve(name)));
+        arguments.addAll(options);
+        return runLdfi(arguments.toArray());
+    }
+
+    private String listSets(String name) {
+        return runLdfi("fault-sets", directory.resolve(name)).out();
+    }
+}
