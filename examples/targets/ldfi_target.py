@@ -186,7 +186,8 @@ def digest_sources() -> str:
 def identify_build(version: str | None) -> dict[str, str]:
     """Returns the fields of an answer that identify the build.
 
-    A campaign resumes only with a `version`, which must change with all that the target reads besides its Python sources.
+    A campaign resumes only with a `version`, which must change with all that the target reads besides its
+    Python sources.
     """
     return {"source_digest": digest_sources(), **({"version": version} if version else {})}
 

@@ -78,6 +78,17 @@ class BaselineReuseTest {
         assertThat(listSets("second")).contains("drop-response:payment.charge@1");
     }
 
+    @Test
+    void lineageOfAnIncompleteBaselineIsNotReused() throws IOException {
+        Path mesh = Files.writeString(directory.resolve("mesh.yaml"), MESH.formatted(3));
+        runCampaign("first", List.of(mesh, "--max-experiments=3")).assertExitCode(ExitCode.INCOMPLETE);
+
+        CommandResult second = runCampaign("second", List.of(mesh, "--baseline", directory.resolve("first")));
+
+        second.assertExitCode(ExitCode.OK);
+        assertThat(second.out()).doesNotContain("digests");
+    }
+
     private CommandResult runCampaign(String name, List<Object> options) {
         List<Object> arguments = new ArrayList<>(
                 List.of("run", "--max-faults=2", "--audit=0", "--workers=2", "-o", directory.resolve(name)));

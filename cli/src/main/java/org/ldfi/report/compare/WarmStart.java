@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -90,7 +91,7 @@ public final class WarmStart {
                 index -> findIndex.applyAsInt(earlier.requests().get(index)));
         Map<Integer, Optional<Experiment>> inheritedGuesses = new HashMap<>();
         // Only a complete campaign has audited its lineage.
-        Optional<ByteString> lineage = baseline.readResult().completeUpTo() < earlier.maxFaults()
+        Optional<ByteString> lineage = !Objects.equals(baseline.readResult().completeUpTo(), earlier.maxFaults())
                 ? Optional.empty()
                 : SearchWorker.inspectLineage(earlier, deltas)
                         .flatMap(inspector -> inspector.exportLineage(
