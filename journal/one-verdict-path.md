@@ -31,3 +31,8 @@ so the campaign waited forever, as every embedded resume would have. The simulat
 
 On a cluster, each worker with several undeclared copies repeats up to 16 experiments before the verdict. A campaign of `submit` whose
 `--max-duration` ends has no time for that, and so no complete size on such services.
+
+## A stall that it exposed
+
+A reply that told a worker of a restart could also lease it a task of the new search. The leader then counted the deltas of the old search as held, so the lease
+waited forever. Other workers can copy such a task; the only worker of an embedded run cannot. `CommandCampaignIT` showed it with racing commands.

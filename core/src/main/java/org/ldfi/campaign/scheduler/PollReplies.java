@@ -128,7 +128,10 @@ final class PollReplies {
         if (held == null) {
             update.setDefinition(blobs.createReference(BlobKind.BLOB_KIND_DEFINITION, 0, maxInlineBytes));
         }
-        int version = held == null ? 0 : held.getLineageVersion();
+        // A restart makes the worker discard the deltas that its poll has counted.
+        boolean hasRestart = update.getDiscoveriesList().stream()
+                .anyMatch(discovery -> !discovery.getRestartReason().isEmpty());
+        int version = held == null || hasRestart ? 0 : held.getLineageVersion();
         if (update.getLeasesList().stream().anyMatch(lease -> lease.getTask().getLineageVersion() > version)
                 || (held != null && shouldPrefetch(session, held, queue))) {
             update.setDeltas(blobs.createDeltaReference(version, maxInlineBytes));
