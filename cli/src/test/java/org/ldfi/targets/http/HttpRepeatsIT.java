@@ -30,6 +30,7 @@ import org.ldfi.model.RunNotes;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.FakeServices.Call;
+import org.ldfi.targets.http.proxy.ProxyServer;
 
 /** Which runs count, which are repeated, and when an answer is withheld or invalidated. */
 class HttpRepeatsIT extends HttpTargetTestBase {
@@ -56,7 +57,8 @@ class HttpRepeatsIT extends HttpTargetTestBase {
             // The event loop needs this monitor for each request.
             synchronized (copy.getRegistry()) {
                 blockedCall = services.startCall(call, "b/y");
-                await().atMost(LONG_TIMEOUT).until(() -> copy.getProxies().hasStalledSince(System.nanoTime()));
+                await().atMost(LONG_TIMEOUT)
+                        .until(() -> ((ProxyServer) copy.getProxies()).hasStalledSince(System.nanoTime()));
             }
             try (blockedCall) {
                 throw new IOException("closing after the response byte "

@@ -1,35 +1,34 @@
 package org.ldfi.targets.http;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.ldfi.targets.time.TimeSource;
 
 /**
  * A clock that stops while this process does, as under SIGSTOP or in a long garbage collection. The proxies see nothing then, so that
  * time is no part of a window for late work. Thread-safe.
  */
 final class ActiveClock implements AutoCloseable {
-    private static final long TICK_INTERVAL_MS = 100;
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
     /** A busy machine delays a tick by less. */
     private static final long MAX_TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final ScheduledExecutorService timer =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("active-clock", true));
-    private long lastTickNanos = System.nanoTime();
+    private final TimeSource time;
+    private final TimeSource.Timer timer;
+    private long lastTickNanos;
     private long pausedNanos;
     private long lastPauseEndNanos;
 
-    @SuppressWarnings("FutureReturnValueIgnored") // A tick cannot fail.
-    ActiveClock() {
-        timer.scheduleWithFixedDelay(this::getPausedNanos, TICK_INTERVAL_MS, TICK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    ActiveClock(TimeSource time) {
+        this.time = time;
+        this.lastTickNanos = time.getNanos();
+        this.timer = time.startTimer("active-clock", TICK_INTERVAL, this::getPausedNanos);
     }
 
     /** Returns the length of all pauses, including one that has just ended: another thread may resume before the timer does. */
     synchronized long getPausedNanos() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = time.getNanos();
         if (nowNanos - lastTickNanos > MAX_TICK_NANOS) {
             pausedNanos += nowNanos - lastTickNanos;
             lastPauseEndNanos = nowNanos;
@@ -42,7 +41,7 @@ final class ActiveClock implements AutoCloseable {
         return getPausedNanos() > 0 && lastTickNanos - lastPauseEndNanos < duration.toNanos();
     }
 
-    /** As {@link System#nanoTime}, without the pauses. */
+    /** As {@link TimeSource#getNanos}, without the pauses. */
     synchronized long getNanos() {
         long totalPausedNanos = getPausedNanos();
         return lastTickNanos - totalPausedNanos;
@@ -50,6 +49,6 @@ final class ActiveClock implements AutoCloseable {
 
     @Override
     public void close() {
-        timer.shutdownNow();
+        timer.cancel();
     }
 }

@@ -122,7 +122,7 @@ final class BackgroundCommands {
                             || names.traffic.areBackground(latestCommands))) {
                 break;
             }
-            Thread.sleep(INTERVAL.toMillis());
+            copy.getTime().sleep(INTERVAL);
             latestCommands = copy.getRegistry().pollIdleCommands();
             commands.addAll(latestCommands);
             // Within one interval, a time in seconds may look constant.

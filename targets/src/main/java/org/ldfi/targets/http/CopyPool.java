@@ -1,7 +1,6 @@
 package org.ldfi.targets.http;
 
 import java.io.IOException;
-import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -34,7 +33,7 @@ final class CopyPool implements AutoCloseable {
 
     private final ServicesFile file;
     private final CallNames names;
-    private final HttpClient client;
+    private final ServiceHost host;
     private final Path revocationFile;
     private final OutsideFiles outsideFiles;
     private final CopyBudget budget = new CopyBudget();
@@ -74,11 +73,11 @@ final class CopyPool implements AutoCloseable {
         }
     }
 
-    CopyPool(ServicesFile file, CallNames names, HttpClient client, Path revocationFile) {
+    CopyPool(ServicesFile file, CallNames names, ServiceHost host, Path revocationFile) {
         this.revocationFile = revocationFile;
         this.file = file;
         this.names = names;
-        this.client = client;
+        this.host = host;
         this.outsideFiles = new OutsideFiles(
                 () -> Stream.concat(Stream.of(file.directory()), file.buildWatch().findNamedPaths().stream())
                         .toList());
@@ -295,7 +294,7 @@ final class CopyPool implements AutoCloseable {
             closeCopies(otherCopies);
         }
         if (!pendingSwaps.isEmpty()) {
-            SystemCopy replacement = listCopies().get(0).swapAddresses(pendingSwaps, client, revocationFile);
+            SystemCopy replacement = listCopies().get(0).swapAddresses(pendingSwaps, host, revocationFile);
             pendingSwaps.clear();
             usedSlotsByCopy.clear();
             usedSlotsByCopy.put(replacement, 0);
@@ -326,7 +325,7 @@ final class CopyPool implements AutoCloseable {
                 file,
                 names,
                 outsideFiles,
-                client,
+                host,
                 revocationFile,
                 usedSlotsByCopy.isEmpty() || listCopies().get(0).needsPrepare());
     }

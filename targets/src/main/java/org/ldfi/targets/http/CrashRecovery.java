@@ -14,6 +14,7 @@ import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.Deployment.Instance;
 import org.ldfi.targets.http.Observation.Failure;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
+import org.ldfi.targets.time.TimeSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +39,7 @@ final class CrashRecovery {
      */
     record ResumeFailure(Failure failure, boolean isConfirmed) {}
 
-    /** The {@code instances} that kept their processes in a recovery, and the value of {@link System#nanoTime} at that time. */
+    /** The {@code instances} that kept their processes in a recovery, and the value of {@link TimeSource#getNanos} at that time. */
     private record Resume(List<Instance> instances, long nanos) {}
 
     /** A restart may erase the violation that a failed check has seen, so such a run needs its own reason for one. */
@@ -87,7 +88,7 @@ final class CrashRecovery {
         if (resumesByKey == null) {
             return;
         }
-        long startNanos = System.nanoTime() - copy.getAge().toNanos();
+        long startNanos = copy.getTime().getNanos() - copy.getAge().toNanos();
         resumesByKey.values().removeIf(resume -> resume.nanos() - startNanos < 0);
         Set<RecoveryKey> keys = resumesByKey.keySet();
         if (keys.isEmpty()) {
@@ -178,13 +179,13 @@ final class CrashRecovery {
         resumeCountsByKey.computeIfPresent(key, (unused, count) -> count + 1);
         resumesByCopy
                 .computeIfAbsent(copy, unused -> new HashMap<>())
-                .put(key, new Resume(instances, System.nanoTime()));
+                .put(key, new Resume(instances, copy.getTime().getNanos()));
     }
 
     private static boolean hasExited(SystemCopy copy, Instance instance) {
         return instance.service().start() != null
                 && !copy.getProcesses().isRunning(instance)
-                && !ReadinessCheck.acceptsConnections(instance);
+                && copy.getProcesses().findListeningInstances(List.of(instance)).isEmpty();
     }
 
     private static List<Instance> listDisconnectedInstances(SystemCopy copy) {

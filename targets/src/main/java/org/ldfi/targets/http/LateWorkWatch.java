@@ -208,7 +208,7 @@ final class LateWorkWatch {
     private @Nullable LateFailure performWatches(Trial trial, List<Watch> watches)
             throws TargetException, IOException, InterruptedException {
         List<LateFailure> failures = new CopyOnWriteArrayList<>();
-        try (TaskGroup tasks = new TaskGroup()) {
+        try (TaskGroup tasks = new TaskGroup(bed.host.getMaxWatchCount())) {
             watches.forEach(watch -> tasks.submitTask(() -> Stream.ofNullable(decideWatch(watch))
                     .forEach(decision -> failures.add(new LateFailure(watch, decision)))));
             tasks.awaitTasks();

@@ -2,8 +2,6 @@ package org.ldfi.targets.http;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +63,7 @@ record OutcomeCheck(ServicesFile.Expectation expectation, Duration timeout) {
 
     /** Exit code 0 is a pass, and 1 a violation whose reason is the last line of output. Anything else is no answer. */
     @Nullable
-    Failure runCommand(SystemProcesses processes, Experiment experiment, String runId, Response response)
+    Failure runCommand(ServiceProcesses processes, Experiment experiment, String runId, Response response)
             throws IOException, InterruptedException {
         ShellCommand command = expectation.command();
         if (command == null) {
@@ -79,28 +77,20 @@ record OutcomeCheck(ServicesFile.Expectation expectation, Duration timeout) {
                                 .writeValueAsString(experiment.request().attributes()),
                 "LDFI_FAULTS", String.join(" ", experiment.faults().getIds()),
                 "LDFI_STATUS", Integer.toString(response.status()));
-        Path bodyFile = Files.write(processes.resolveFile(runId + ".body"), response.body());
-        Path logFile = processes.resolveFile(runId + ".log");
-        ProcessBuilder builder = processes.createBuilder(command, variables).redirectInput(bodyFile.toFile());
-        try (LoggedProcess check = LoggedProcess.start("expect", builder, logFile)) {
-            int exitCode = check.awaitExit(timeout).orElse(-1);
-            String lastLine = VaryingText.maskText(
-                    check.readRedactedLogEnd().lines().reduce("the check command failed", (previous, line) -> line));
-            String remedy = "make 'expect.command' exit with 0 for a pass and 1 for a violation";
-            return switch (exitCode) {
-                case 0 -> null;
-                case 1 -> new Failure(FailureKind.CHECK, Results.CHECK_FAILED, lastLine, REMEDY);
-                case -1 -> new Failure(FailureKind.CHECK, null, "the check command did not finish in time", remedy);
-                default ->
-                    new Failure(
-                            FailureKind.CHECK,
-                            null,
-                            "the check command exited with code " + exitCode + ": " + lastLine,
-                            remedy);
-            };
-        } finally {
-            Files.deleteIfExists(bodyFile);
-            Files.deleteIfExists(logFile);
-        }
+        ServiceProcesses.CheckOutput output = processes.runCheck(command, variables, response.body(), timeout);
+        String lastLine = VaryingText.maskText(
+                output.text().lines().reduce("the check command failed", (previous, line) -> line));
+        String remedy = "make 'expect.command' exit with 0 for a pass and 1 for a violation";
+        return switch (output.exitCode()) {
+            case 0 -> null;
+            case 1 -> new Failure(FailureKind.CHECK, Results.CHECK_FAILED, lastLine, REMEDY);
+            case -1 -> new Failure(FailureKind.CHECK, null, "the check command did not finish in time", remedy);
+            default ->
+                new Failure(
+                        FailureKind.CHECK,
+                        null,
+                        "the check command exited with code " + output.exitCode() + ": " + lastLine,
+                        remedy);
+        };
     }
 }

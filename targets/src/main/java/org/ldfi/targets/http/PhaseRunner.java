@@ -242,19 +242,19 @@ final class PhaseRunner {
     private boolean failsCheckWithoutFaults(int phase, PassedCheck failedCheck)
             throws DisturbedRunException, TargetException, IOException, InterruptedException {
         int laterRequestCount = driver.getRequestCount() - failedCheck.requestNumber();
-        long delayNanos = System.nanoTime() - failedCheck.passNanos();
+        long delayNanos = bed.time.getNanos() - failedCheck.passNanos();
         // What happens without faults excuses all other runs, so it must happen twice.
         for (int count = 0; count < 2; count++) {
             driver.restartInPhase(phase, false);
             Observation run = driver.executeRun(FaultSet.EMPTY, RunMode.JUDGED);
             Check check = lease.copy().getPassedCheck();
-            long endNanos = System.nanoTime() + delayNanos;
+            long endNanos = bed.time.getNanos() + delayNanos;
             if (run.failure() != null || check == null) {
                 return false;
             }
             sendRequests(laterRequestCount);
             sendOtherRequests();
-            trial.awaitTime(Duration.ofNanos(endNanos - System.nanoTime()));
+            trial.awaitTime(Duration.ofNanos(endNanos - bed.time.getNanos()));
             if (bed.executor.checks.runCheck(check) == null) {
                 return false;
             }
@@ -507,7 +507,7 @@ final class PhaseRunner {
     private Observation executeRun() throws DisturbedRunException, TargetException, IOException, InterruptedException {
         Observation run = driver.executeRun(faults, RunMode.JUDGED);
         Check check = lease.copy().getPassedCheck();
-        passedCheck = check == null ? null : new PassedCheck(check, driver.getRequestCount(), System.nanoTime());
+        passedCheck = check == null ? null : new PassedCheck(check, driver.getRequestCount(), bed.time.getNanos());
         bed.names.separateRacingCalls(run.entry(), run.hasStall());
         if (previousRun != null) {
             bed.names.learnMasks(previousRun, run);

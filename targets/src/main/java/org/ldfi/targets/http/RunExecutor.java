@@ -32,6 +32,7 @@ import org.ldfi.targets.http.proxy.Run;
 import org.ldfi.targets.http.proxy.RunPlan;
 import org.ldfi.targets.http.proxy.RunRecord;
 import org.ldfi.targets.http.proxy.RunRegistry;
+import org.ldfi.targets.time.TimeSource;
 import tools.jackson.core.JsonPointer;
 
 /** Performs one run: it resets the system, sends the request, waits for all work to end and checks the outcome. */
@@ -49,6 +50,7 @@ final class RunExecutor {
 
     private final ServicesFile file;
     private final HttpClient client;
+    private final TimeSource time;
     private final Set<SystemCopy> copiesWithFailureAfterPause = ConcurrentHashMap.newKeySet();
     private final SettleTimes settleTimes;
     private final OutcomeCheck check;
@@ -117,14 +119,15 @@ final class RunExecutor {
 
     RunExecutor(
             ServicesFile file,
-            HttpClient client,
+            ServiceHost host,
             SettleTimes settleTimes,
             UntracedCalls untraced,
             BackgroundCommands backgroundCommands) {
         this.backgroundCommands = backgroundCommands;
         this.untraced = untraced;
         this.file = file;
-        this.client = client;
+        this.client = host.getClient();
+        this.time = host.getTime();
         this.settleTimes = settleTimes;
         this.check = new OutcomeCheck(file.expectation(), file.steps().get(0).timeout());
         this.checks = new CheckRunner(check);
@@ -423,7 +426,7 @@ final class RunExecutor {
         boolean isSettled = awaitWork(run, settleTime, workTimeout, failure == null);
         if (clock.getPausedNanos() > pausedNanos) {
             // The settle time may have passed in the pause, while a call waited in a proxy's socket.
-            Thread.sleep(settleTime.toMillis());
+            time.sleep(settleTime);
             isSettled = awaitWork(run, settleTime, workTimeout, failure == null);
         }
         if (awaitsLateWork && mode != RunMode.EXPLORATORY && mode != RunMode.HELD && mode != RunMode.REPEATED) {
@@ -468,13 +471,13 @@ final class RunExecutor {
      */
     private boolean awaitWork(Run run, Duration settleTime, Duration timeout, boolean hasPassed)
             throws InterruptedException {
-        long startNanos = System.nanoTime();
+        long startNanos = time.getNanos();
         while (!run.awaitIdle(settleTime, CLOSE_TIMEOUT)) {
             RunRecord record = run.getRecord();
             List<String> waitingCalls = record.getWaitingPaths().stream()
                     .map(path -> ATTEMPT_NUMBER.matcher(path).replaceAll(""))
                     .toList();
-            Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+            Duration elapsed = time.measureTimeSince(startNanos);
             boolean awaitsOnlyCallers = record.getUnfinishedPath() == null
                     && !waitingCalls.isEmpty()
                     && run.getIdleTime().compareTo(settleTime) >= 0;

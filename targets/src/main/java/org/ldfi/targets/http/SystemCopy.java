@@ -1,7 +1,6 @@
 package org.ldfi.targets.http;
 
 import java.io.IOException;
-import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -17,11 +16,13 @@ import org.ldfi.model.InputException;
 import org.ldfi.targets.http.Deployment.Instance;
 import org.ldfi.targets.http.ServicesFile.ProxyRules;
 import org.ldfi.targets.http.ServicesFile.TlsFiles;
+import org.ldfi.targets.http.proxy.Proxies;
 import org.ldfi.targets.http.proxy.ProxyServer;
 import org.ldfi.targets.http.proxy.RunRegistry;
 import org.ldfi.targets.http.proxy.TlsIdentity;
 import org.ldfi.targets.state.OutsideFiles;
 import org.ldfi.targets.state.Overlay;
+import org.ldfi.targets.time.TimeSource;
 
 /**
  * One copy of the system under test: its ports, proxies and processes. Instances restart on the same ports. Only the
@@ -32,9 +33,10 @@ final class SystemCopy implements AutoCloseable {
     private final CallNames names;
     private final OutsideFiles outsideFiles;
     private final PortReservations ports;
-    private final RunRegistry registry = new RunRegistry();
-    private final ProxyServer proxies = new ProxyServer(registry);
-    private final IdleWatch idleWatch = new IdleWatch(registry);
+    private final TimeSource time;
+    private final RunRegistry registry;
+    private final Proxies proxies;
+    private final IdleWatch idleWatch;
     private final CopyTimes times = new CopyTimes();
     private final Deployment deployment;
 
@@ -42,7 +44,7 @@ final class SystemCopy implements AutoCloseable {
     private final MachineLock startLock;
 
     private volatile boolean holdsStartLock;
-    private final SystemProcesses processes;
+    private final ServiceProcesses processes;
 
     private final AtomicBoolean hasStarted = new AtomicBoolean();
     private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -61,23 +63,27 @@ final class SystemCopy implements AutoCloseable {
             ServicesFile file,
             CallNames names,
             OutsideFiles outsideFiles,
-            HttpClient client,
+            ServiceHost host,
             Path revocationFile,
             boolean needsPrepare)
             throws IOException {
-        this(file, names, outsideFiles, client, revocationFile, needsPrepare, new PortReservations(), null);
+        this(file, names, outsideFiles, host, revocationFile, needsPrepare, new PortReservations(), null);
     }
 
     private SystemCopy(
             ServicesFile file,
             CallNames names,
             OutsideFiles outsideFiles,
-            HttpClient client,
+            ServiceHost host,
             Path revocationFile,
             boolean needsPrepare,
             PortReservations ports,
             @Nullable Deployment reservedDeployment)
             throws IOException {
+        this.time = host.getTime();
+        this.registry = new RunRegistry(time);
+        this.proxies = host.createProxies(registry);
+        this.idleWatch = new IdleWatch(registry);
         this.ports = ports;
         this.file = file;
         this.names = names;
@@ -86,7 +92,7 @@ final class SystemCopy implements AutoCloseable {
         this.needsPrepare = needsPrepare;
         try {
             this.deployment = reservedDeployment == null ? Deployment.create(file, ports) : reservedDeployment;
-            this.processes = new SystemProcesses(file, deployment, client, revocationFile, outsideFiles);
+            this.processes = host.createProcesses(file, deployment, revocationFile, outsideFiles);
             registry.setCallerLookup(processes::isCaller);
         } catch (IOException | RuntimeException e) {
             proxies.close();
@@ -149,7 +155,7 @@ final class SystemCopy implements AutoCloseable {
             // The processes may be of either build.
             restartSystem();
         }
-        readyNanos = System.nanoTime();
+        readyNanos = time.getNanos();
         isUnused = true;
     }
 
@@ -233,7 +239,7 @@ final class SystemCopy implements AutoCloseable {
 
     /** Returns the time since the whole system became ready. */
     Duration getAge() {
-        return Duration.ofNanos(System.nanoTime() - readyNanos);
+        return time.measureTimeSince(readyNanos);
     }
 
     /** Returns the check of the latest run, or null if more than the response of that run failed. */
@@ -260,6 +266,10 @@ final class SystemCopy implements AutoCloseable {
                 : instance.getUrl();
     }
 
+    TimeSource getTime() {
+        return time;
+    }
+
     CopyTimes getTimes() {
         return times;
     }
@@ -268,7 +278,7 @@ final class SystemCopy implements AutoCloseable {
         return registry;
     }
 
-    ProxyServer getProxies() {
+    Proxies getProxies() {
         return proxies;
     }
 
@@ -276,7 +286,7 @@ final class SystemCopy implements AutoCloseable {
         return deployment;
     }
 
-    SystemProcesses getProcesses() {
+    ServiceProcesses getProcesses() {
         return processes;
     }
 
@@ -317,11 +327,11 @@ final class SystemCopy implements AutoCloseable {
             }
         }
         idleWatch.beginActivity();
-        long startNanos = System.nanoTime();
+        long startNanos = time.getNanos();
         try {
             processes.startInstances(instances, isWholeSystem, instance -> setListening(instance, true));
         } finally {
-            times.addStart(System.nanoTime() - startNanos);
+            times.addStart(time.getNanos() - startNanos);
             idleWatch.endActivity();
         }
         discardIdleMessages();
@@ -371,19 +381,12 @@ final class SystemCopy implements AutoCloseable {
     }
 
     /** Closes this copy, and returns one that is not started yet and has its ports after {@code swaps}. */
-    SystemCopy swapAddresses(List<Deployment.AddressSwap> swaps, HttpClient client, Path revocationFile)
+    SystemCopy swapAddresses(List<Deployment.AddressSwap> swaps, ServiceHost host, Path revocationFile)
             throws IOException {
         isClosed.set(true);
         closeServices();
         return new SystemCopy(
-                file,
-                names,
-                outsideFiles,
-                client,
-                revocationFile,
-                needsPrepare,
-                ports,
-                deployment.swapAddresses(swaps));
+                file, names, outsideFiles, host, revocationFile, needsPrepare, ports, deployment.swapAddresses(swaps));
     }
 
     @Override

@@ -38,7 +38,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The processes of one copy of the system, with their logs and their scratch directory. Thread-safe. */
-final class SystemProcesses implements AutoCloseable {
+final class SystemProcesses implements ServiceProcesses {
     private static final Logger LOGGER = LoggerFactory.getLogger(SystemProcesses.class);
 
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
@@ -83,17 +83,18 @@ final class SystemProcesses implements AutoCloseable {
         this.readiness = new ReadinessCheck(client, file.timing().startTimeout());
     }
 
-    Path getScratchDirectory() {
+    @Override
+    public Path getScratchDirectory() {
         return scratchDirectory;
     }
 
-    /** Returns a namespace for {@link #enterOverlay}, in which the scratch directory and the logs stay shared. */
-    Overlay createOverlay(Overlay.Layout layout) throws Overlay.UnavailableException {
+    @Override
+    public Overlay createOverlay(Overlay.Layout layout) throws Overlay.UnavailableException {
         return Overlay.create(layout, directory);
     }
 
-    /** Stops the system, and makes its next start use {@code newOverlay}. */
-    synchronized void enterOverlay(Overlay newOverlay) throws IOException, InterruptedException {
+    @Override
+    public synchronized void enterOverlay(Overlay newOverlay) throws IOException, InterruptedException {
         try {
             stopSystem();
             newOverlay.attachLayers();
@@ -105,22 +106,18 @@ final class SystemProcesses implements AutoCloseable {
         }
     }
 
-    boolean hasOverlay() {
+    @Override
+    public boolean hasOverlay() {
         return overlay != null;
     }
 
     /** Returns the path of a temporary file outside the scratch directory. */
-    Path resolveFile(String name) {
+    private Path resolveFile(String name) {
         return directory.resolve(name);
     }
 
-    /**
-     * Starts {@code instances}, and with {@code isWholeSystem} also the system's own {@code start} command. Waits until
-     * the instances are ready, and passes each to {@code onListening} once it accepts connections.
-     *
-     * @throws InputException if a command fails, or an instance is not ready in time
-     */
-    void startInstances(List<Instance> instances, boolean isWholeSystem, Consumer<Instance> onListening)
+    @Override
+    public void startInstances(List<Instance> instances, boolean isWholeSystem, Consumer<Instance> onListening)
             throws IOException, InterruptedException {
         for (Instance instance : instances) {
             if (instance.service().start() != null && ReadinessCheck.acceptsConnections(instance)) {
@@ -185,22 +182,19 @@ final class SystemProcesses implements AutoCloseable {
         }
     }
 
-    /** Returns whether {@code instance} has a process of its own that has not left a daemon in its place. */
-    boolean isRunning(Instance instance) {
+    @Override
+    public boolean isRunning(Instance instance) {
         LoggedProcess process = processesByLabel.get(instance.name());
         return process != null && process.tree().getProcess().isAlive();
     }
 
-    List<Instance> findListeningInstances(List<Instance> instances) {
+    @Override
+    public List<Instance> findListeningInstances(List<Instance> instances) {
         return instances.stream().filter(ReadinessCheck::acceptsConnections).toList();
     }
 
-    /**
-     * Waits until the stopped {@code instances} have closed their ports. One that lives on would pass for a new process.
-     *
-     * @throws InputException if one that may hold state does not
-     */
-    void awaitClosedPorts(List<Instance> instances) throws InterruptedException {
+    @Override
+    public void awaitClosedPorts(List<Instance> instances) throws InterruptedException {
         List<Instance> listening = awaitClosedPortsOrTimeout(instances.stream()
                 .filter(instance -> instance.service().start() != null
                         || !instance.service().isStateless())
@@ -214,8 +208,8 @@ final class SystemProcesses implements AutoCloseable {
         }
     }
 
-    /** Runs the {@code stop} command before the first start, and returns the {@code instances} that go on listening. */
-    List<Instance> stopEarlierSystem(List<Instance> instances) throws IOException, InterruptedException {
+    @Override
+    public List<Instance> stopEarlierSystem(List<Instance> instances) throws IOException, InterruptedException {
         try {
             runCommand("stop", file.commands().stop());
         } catch (InputException e) {
@@ -236,13 +230,13 @@ final class SystemProcesses implements AutoCloseable {
         return listening;
     }
 
-    /** Ends the processes of {@code instances}. */
-    synchronized void stopInstances(Collection<Instance> instances) {
+    @Override
+    public synchronized void stopInstances(Collection<Instance> instances) {
         stopProcesses(instances.stream().map(Instance::name).toList());
     }
 
-    /** Runs the {@code stop} command, ends every process, and empties the scratch directory. It waits for a concurrent {@link #close}. */
-    synchronized void stopSystem() throws IOException, InterruptedException {
+    @Override
+    public synchronized void stopSystem() throws IOException, InterruptedException {
         if (!isClosed) {
             stopAndClearSystem();
         }
@@ -281,8 +275,8 @@ final class SystemProcesses implements AutoCloseable {
         }
     }
 
-    /** Runs {@code command}, if there is one, to its end. Returns the end of its output. */
-    String runCommand(String label, @Nullable ShellCommand command) throws IOException, InterruptedException {
+    @Override
+    public String runCommand(String label, @Nullable ShellCommand command) throws IOException, InterruptedException {
         if (command != null) {
             try (LoggedProcess process =
                     LoggedProcess.start(label, createBuilder(command, Map.of()), resolveFile(label + ".log"))) {
@@ -295,8 +289,23 @@ final class SystemProcesses implements AutoCloseable {
         return "";
     }
 
-    /** Returns the output of the {@code build_id} command, on one line, and records it so that a deployment is noticed. */
-    synchronized String readBuildId() throws IOException, InterruptedException {
+    @Override
+    public CheckOutput runCheck(ShellCommand command, Map<String, String> variables, byte[] input, Duration timeout)
+            throws IOException, InterruptedException {
+        String fileName = UUID.randomUUID().toString();
+        Path inputFile = Files.write(resolveFile(fileName + ".body"), input);
+        Path logFile = resolveFile(fileName + ".log");
+        try (LoggedProcess check = LoggedProcess.start(
+                "expect", createBuilder(command, variables).redirectInput(inputFile.toFile()), logFile)) {
+            return new CheckOutput(check.awaitExit(timeout).orElse(-1), check.readRedactedLogEnd());
+        } finally {
+            Files.deleteIfExists(inputFile);
+            Files.deleteIfExists(logFile);
+        }
+    }
+
+    @Override
+    public synchronized String readBuildId() throws IOException, InterruptedException {
         String buildId = runBuildIdCommand();
         file.buildWatch().recordId("build_id", buildId);
         return buildId;
@@ -315,8 +324,8 @@ final class SystemProcesses implements AutoCloseable {
                 : UUID.nameUUIDFromBytes(wholeOutput).toString();
     }
 
-    /** Returns the build's id, or null if there is no {@code build_id} command or it needs a started system. */
-    synchronized @Nullable String findBuildIdBeforeStart() throws IOException, InterruptedException {
+    @Override
+    public synchronized @Nullable String findBuildIdBeforeStart() throws IOException, InterruptedException {
         try {
             return file.buildId() == null ? null : runBuildIdCommand();
         } catch (InputException e) {
@@ -324,9 +333,8 @@ final class SystemProcesses implements AutoCloseable {
         }
     }
 
-    /** Describes a long-running command that has exited with an error, or a server that has exited at all. */
-    @Nullable
-    String findProcessFailure() throws IOException {
+    @Override
+    public @Nullable String findProcessFailure() throws IOException {
         for (LoggedProcess process : processesByLabel.values()) {
             // A command that has left a daemon in its place also exits with 0, but its port stays open.
             Instance server = serversByLabel.get(process.label());
@@ -338,8 +346,8 @@ final class SystemProcesses implements AutoCloseable {
         return null;
     }
 
-    /** Returns the last lines that the processes wrote, each after a line break and the name of its process. */
-    String describeLogs() throws IOException {
+    @Override
+    public String describeLogs() throws IOException {
         StringBuilder text = new StringBuilder();
         int logCount = 0;
         for (LoggedProcess process : processesByLabel.values()) {
@@ -352,21 +360,20 @@ final class SystemProcesses implements AutoCloseable {
         return text.isEmpty() ? "" : "\nThe last log lines:" + text;
     }
 
-    /** Returns the resident memory of the processes and their children, or 0 where {@code /proc} does not tell. */
-    long measureMemoryBytes() {
+    @Override
+    public long measureMemoryBytes() {
         return processesByLabel.values().stream()
                 .mapToLong(LoggedProcess::measureMemoryBytes)
                 .sum();
     }
 
-    /** Implements {@code CallerLookup} for the instances that have a {@code start} command of their own. */
-    @Nullable
-    Boolean isCaller(String instance, int callerPort, int proxyPort) {
+    @Override
+    public @Nullable Boolean isCaller(String instance, int callerPort, int proxyPort) {
         return callers.isCaller(instance, callerPort, proxyPort, processesByLabel);
     }
 
-    /** Describes the servers and files outside this copy that its processes hold open. */
-    Set<String> findOutsideResources() throws IOException {
+    @Override
+    public Set<String> findOutsideResources() throws IOException {
         return OutsideResources.findResources(
                 processesByLabel.values().stream()
                         .flatMap(LoggedProcess::streamHandles)
@@ -379,7 +386,7 @@ final class SystemProcesses implements AutoCloseable {
                 directory);
     }
 
-    ProcessBuilder createBuilder(ShellCommand command, Map<String, String> variables) {
+    private ProcessBuilder createBuilder(ShellCommand command, Map<String, String> variables) {
         Map<String, String> environment = new HashMap<>(deployment.environment());
         environment.put("LDFI_SCRATCH_DIRECTORY", scratchDirectory.toString());
         environment.putAll(variables);

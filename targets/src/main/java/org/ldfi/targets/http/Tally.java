@@ -36,7 +36,7 @@ final class Tally {
         this.routing = trial.knowledge().routing;
         this.experiment = trial.experiment();
         this.classifier = new RunClassifier(trial.knowledge().findExpectedFaults(experiment));
-        this.policy = new RepeatPolicy(System::nanoTime, earlierFailureCount, hasVoidFailure);
+        this.policy = new RepeatPolicy(bed.time::getNanos, earlierFailureCount, hasVoidFailure);
         this.passCount = passCount;
         this.sampledCalls = trial.knowledge().sampledCalls;
         if (baseline.isRandom()) {
@@ -63,7 +63,7 @@ final class Tally {
 
     /** Records that every phase has had its run. */
     void endRound() {
-        firstRoundEndNanos = roundCount++ == 0 ? System.nanoTime() : firstRoundEndNanos;
+        firstRoundEndNanos = roundCount++ == 0 ? bed.time.getNanos() : firstRoundEndNanos;
         routing.learnRouting(bed.file, baseline, listSamples());
         decision = decision == null ? policy.decideAfterRound(createPlan()) : decision;
     }
@@ -89,7 +89,7 @@ final class Tally {
         List<Observation> runs = listSamples().stream().map(Sample::run).toList();
         boolean isQuick = bed.file.repeatCount() > 1
                 && runs.stream().anyMatch(run -> run.entry().endNanos() < MAX_QUICK_RUN_TIME.toNanos())
-                && (roundCount == 0 || System.nanoTime() - firstRoundEndNanos < RepeatPolicy.TIME_LIMIT.toNanos());
+                && (roundCount == 0 || bed.time.getNanos() - firstRoundEndNanos < RepeatPolicy.TIME_LIMIT.toNanos());
         List<Fault> sampledFaults = sampledCalls.listSampledFaults(experiment.faults());
         // A refusal leaves no record, and a fault that the other faults prevent never fires.
         boolean mayHaveMissedCall = !sampledFaults.isEmpty()

@@ -12,19 +12,23 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.http.TestBed.OutdatedRunException;
 
-/** Runs tasks side by side, on enough threads for all copies. A task may submit further tasks. */
+/** Runs tasks side by side. A task may submit further tasks. */
 final class TaskGroup implements AutoCloseable {
     /** Exceeds the time in which a {@code stop} command usually ends. */
     private static final long TERMINATION_TIMEOUT_MS = 60_000;
 
-    private final ExecutorService executor =
-            Executors.newFixedThreadPool(CopyPool.MAX_COPY_COUNT, new DefaultThreadFactory("services-task", true));
-    private final CompletionService<Boolean> completions = new ExecutorCompletionService<>(executor);
+    private final ExecutorService executor;
+    private final CompletionService<Boolean> completions;
     private final AtomicInteger openCount = new AtomicInteger();
 
     /** Work on the services. */
     interface Task {
         void run() throws TargetException, IOException, InterruptedException;
+    }
+
+    TaskGroup(int threadCount) {
+        this.executor = Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("services-task", true));
+        this.completions = new ExecutorCompletionService<>(executor);
     }
 
     /** A task whose knowledge is outdated just ends. An interrupt would leave a request of its run in progress. */

@@ -1,8 +1,6 @@
 package org.ldfi.targets.http;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +9,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -30,6 +26,7 @@ import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.CopyPool.LeaseKind;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
 import org.ldfi.targets.http.RunExecutor.RunMode;
+import org.ldfi.targets.time.TimeSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +37,9 @@ final class TestBed implements AutoCloseable {
     private static final int MAX_OVERSIZE_RUN_COUNT = 3;
 
     final ServicesFile file;
-    final ActiveClock clock = new ActiveClock();
+    final ServiceHost host;
+    final TimeSource time;
+    final ActiveClock clock;
     final CallNames names = new CallNames();
 
     final DiscoveryChannel discoveries = new DiscoveryChannel();
@@ -77,8 +76,7 @@ final class TestBed implements AutoCloseable {
 
     private final Set<String> occasionalInstances = ConcurrentHashMap.newKeySet();
     /** Late calls also reach a process that has no experiment. */
-    private final ScheduledExecutorService gapTimer =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("coverage-gaps", true));
+    private final TimeSource.Timer gapTimer;
 
     private Knowledge knowledge = new Knowledge(0);
     private boolean hasAnswered;
@@ -95,9 +93,14 @@ final class TestBed implements AutoCloseable {
         private static final long serialVersionUID = 1L;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The trials make the same call, and report its failure.
     TestBed(ServicesFile file) {
-        HttpClient client = StepClient.createHttpClient();
+        this(file, new ServiceHost.Local());
+    }
+
+    TestBed(ServicesFile file, ServiceHost host) {
+        this.host = host;
+        this.time = host.getTime();
+        this.clock = new ActiveClock(time);
         this.file = file;
         this.gaps = new CoverageGaps(discoveries, file.waivers());
         this.failures = new FailureLog(discoveries, gaps);
@@ -111,10 +114,10 @@ final class TestBed implements AutoCloseable {
                 file.timing().lateWindow());
         this.settleTimes = new SettleTimes(file.timing(), clock, invalidations, failures, discoveries, gaps);
 
-        this.pool = new CopyPool(file, names, client, exclusiveAccess.getRevocationFile());
-        this.executor = new RunExecutor(file, client, settleTimes, untraced, backgroundCommands);
+        this.pool = new CopyPool(file, names, host, exclusiveAccess.getRevocationFile());
+        this.executor = new RunExecutor(file, host, settleTimes, untraced, backgroundCommands);
         this.firstStartCalls = new FirstStartCalls(names, discoveries);
-        gapTimer.scheduleWithFixedDelay(this::pollGaps, 0, Trial.POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        this.gapTimer = time.startTimer("coverage-gaps", Trial.POLL_INTERVAL, this::pollGaps);
     }
 
     /** Takes account of the late calls, and logs the new gaps that the proxies have shown. */
@@ -399,7 +402,7 @@ final class TestBed implements AutoCloseable {
 
     @Override
     public void close() {
-        gapTimer.shutdownNow();
+        gapTimer.cancel();
         clock.close();
         pool.close();
         exclusiveAccess.close();

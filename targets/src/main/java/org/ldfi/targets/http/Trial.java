@@ -1,7 +1,6 @@
 package org.ldfi.targets.http;
 
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.TargetException;
@@ -45,8 +44,8 @@ record Trial(TestBed bed, Knowledge knowledge, Experiment experiment, int settle
 
     /** Waits for {@code duration}, unless this trial becomes outdated or the services are stopped first. */
     void awaitTime(Duration duration) throws TargetException, InterruptedException {
-        for (long endNanos = System.nanoTime() + duration.toNanos(); endNanos - System.nanoTime() > 0; ) {
-            TimeUnit.NANOSECONDS.sleep(Math.min(endNanos - System.nanoTime(), POLL_INTERVAL.toNanos()));
+        for (long endNanos = bed.time.getNanos() + duration.toNanos(); endNanos - bed.time.getNanos() > 0; ) {
+            bed.time.sleep(Duration.ofNanos(Math.min(endNanos - bed.time.getNanos(), POLL_INTERVAL.toNanos())));
             checkCurrent();
         }
     }

@@ -126,13 +126,13 @@ final class UntracedCalls {
             throws IOException, InterruptedException {
         copy.restartSystem();
         Map<String, List<Duration>> arrivalTimesByCall = new HashMap<>();
-        long startNanos = System.nanoTime();
+        long startNanos = copy.getTime().getNanos();
         Duration longWatchTime = Collections.max(List.of(window, firstCallTimeout.multipliedBy(2)));
         Duration watchTime = Collections.disjoint(adoptedCalls, names) ? firstCallTimeout : longWatchTime;
         for (Duration elapsed = Duration.ZERO;
                 !removeBackgroundCalls(names).isEmpty() && elapsed.compareTo(watchTime) < 0; ) {
-            Thread.sleep(Trial.POLL_INTERVAL.toMillis());
-            elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+            copy.getTime().sleep(Trial.POLL_INTERVAL);
+            elapsed = copy.getTime().measureTimeSince(startNanos);
             for (String name : copy.pollIdleCalls()) {
                 List<Duration> times = arrivalTimesByCall.computeIfAbsent(name, key -> new ArrayList<>());
                 times.add(elapsed);
@@ -165,7 +165,7 @@ final class UntracedCalls {
                 return;
             }
             copy.markUnhealthy();
-            Thread.sleep(timeout.toMillis());
+            copy.getTime().sleep(timeout);
             candidates.retainAll(copy.pollIdleCalls());
         }
         reconnectionCalls.addAll(candidates);

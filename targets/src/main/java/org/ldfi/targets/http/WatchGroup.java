@@ -229,7 +229,7 @@ final class WatchGroup {
         long startNanos = bed.clock.getNanos();
         Duration checkedTime = Duration.ZERO;
         while (!members.isEmpty() && checkedTime.compareTo(window) < 0) {
-            Thread.sleep(Trial.POLL_INTERVAL.toMillis());
+            bed.time.sleep(Trial.POLL_INTERVAL);
             Duration elapsed = Duration.ofNanos(bed.clock.getNanos() - startNanos);
             pollIdleCopy();
             boolean defersCheck = watches.get(0).trial().defersCheck();

@@ -55,7 +55,7 @@ public final class Overlay implements AutoCloseable {
     public static final class UnavailableException extends IOException {
         private static final long serialVersionUID = 1L;
 
-        UnavailableException(IOException cause) {
+        public UnavailableException(IOException cause) {
             super(cause.getMessage(), cause);
         }
     }

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The proxies of all instances. They share one event loop, so the events of a run have one order. */
-public final class ProxyServer implements AutoCloseable {
+public final class ProxyServer implements Proxies {
     private final EventLoopGroup eventLoops =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("http-proxy", true), NioIoHandler.newFactory());
     private final StallMonitor stallMonitor;
@@ -48,7 +48,7 @@ public final class ProxyServer implements AutoCloseable {
         registry.addBeginListener(stallMonitor::resumeTicks);
     }
 
-    /** Starts the proxy of one instance, and returns its address. Port 0 selects a free port. */
+    @Override
     public InetSocketAddress startProxy(InetSocketAddress address, Route route) throws IOException {
         InstanceProxy proxy = new InstanceProxy(route, registry, eventLoops.next(), stallMonitor, address);
         proxiesByInstance.put(route.instance(), proxy);
@@ -56,7 +56,7 @@ public final class ProxyServer implements AutoCloseable {
         return proxy.getAddress();
     }
 
-    /** Returns the address of a second proxy of {@code instance}, which no crash closes, for the client's own requests. */
+    @Override
     public synchronized InetSocketAddress getClientAddress(String instance) throws IOException {
         InstanceProxy clientProxy = clientProxiesByInstance.get(instance);
         if (clientProxy == null) {
@@ -72,19 +72,12 @@ public final class ProxyServer implements AutoCloseable {
         return clientProxy.getAddress();
     }
 
-    /**
-     * Says whether the process of {@code instance} listens. While it does not, its old connections are closed and new
-     * ones wait. A refusal would put clients that connect eagerly, as gRPC's do, into a backoff that outlasts the start.
-     */
+    @Override
     public void setListening(String instance, boolean isListening) {
         getProxy(instance).setReady(isListening);
     }
 
-    /**
-     * Closes the connections to each instance to which a caller keeps one between requests. Returns whether there were any. No run may have faults.
-     *
-     * @param restartableInstances other clients may use the remaining instances, so those are spared unless a fault has closed their connections
-     */
+    @Override
     public boolean closeStandingConnections(Set<String> restartableInstances) {
         List<InstanceProxy> proxies = proxiesByInstance.values().stream()
                 .filter(proxy -> proxy.hasLostConnection || restartableInstances.contains(proxy.route.instance()))
@@ -97,7 +90,7 @@ public final class ProxyServer implements AutoCloseable {
         return !proxies.isEmpty();
     }
 
-    /** Returns the names of the calls without trace context since the last poll, also if no run was active. */
+    @Override
     public Set<String> pollUntracedCalls() {
         Set<String> names = new HashSet<>();
         for (InstanceProxy proxy : proxiesByInstance.values()) {
@@ -112,7 +105,7 @@ public final class ProxyServer implements AutoCloseable {
         return stallMonitor.hasStalled(startNanos, System.nanoTime());
     }
 
-    /** Returns whether a stall of the proxies may have delayed an event of {@code run}. A stall between events delays none. */
+    @Override
     public boolean hasDelayedEvent(Run run) {
         return run.listEventNanos().stream().anyMatch(nanos -> stallMonitor.hasStalled(nanos, nanos));
     }

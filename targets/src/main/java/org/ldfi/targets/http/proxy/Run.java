@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Fault;
 import org.ldfi.model.Results;
+import org.ldfi.targets.time.TimeSource;
 
 /** The requests of one client under one fault set, until all the work that they caused has ended. Thread-safe. */
 public final class Run {
@@ -37,7 +38,8 @@ public final class Run {
     int remainingBodyBytes = MAX_RECORDED_BODY_BYTES;
 
     private final String id;
-    private final long startNanos = System.nanoTime();
+    private final TimeSource time;
+    private final long startNanos;
     private final Map<String, Attempt> attemptsById = new HashMap<>();
     private final Map<String, List<Attempt>> attemptsByCallPath = new HashMap<>();
     private final Map<String, Boolean> isReceivedByStepId = new HashMap<>();
@@ -60,7 +62,9 @@ public final class Run {
         }
     }
 
-    Run(RunPlan plan, String id) {
+    Run(RunPlan plan, String id, TimeSource time) {
+        this.time = time;
+        this.startNanos = time.getNanos();
         this.id = id;
         this.plan = plan;
     }
@@ -74,15 +78,15 @@ public final class Run {
     public synchronized Map<String, String> beginStep() {
         String stepId = TraceContext.generateId();
         isReceivedByStepId.put(stepId, false);
-        stepStartNanos = System.nanoTime();
+        stepStartNanos = time.getNanos();
         isStepLate = null;
         return TraceFormat.formatRootHeaders(getTraceId(), stepId);
     }
 
     /** Records that the client has its result. Returns whether the request was held up on its way to the proxy. */
     public synchronized boolean endStep() {
-        eventNanos.add(System.nanoTime());
-        return isStepLate == null ? StallMonitor.isOverdue(stepStartNanos) : isStepLate;
+        eventNanos.add(time.getNanos());
+        return isStepLate == null ? StallMonitor.isStall(time.getNanos() - stepStartNanos) : isStepLate;
     }
 
     /** Waits until no attempt has been open for {@code settleTime}. Returns false if {@code timeout} passes first. */
@@ -99,7 +103,7 @@ public final class Run {
             if (hasPending ? deadlineNanos <= nowNanos : lastEventNanos > deadlineNanos) {
                 return false;
             }
-            TimeUnit.NANOSECONDS.timedWait(this, hasPending ? deadlineNanos - nowNanos : settleNanos);
+            time.awaitNotification(this, Duration.ofNanos(hasPending ? deadlineNanos - nowNanos : settleNanos));
         }
     }
 
@@ -143,7 +147,7 @@ public final class Run {
             if (!isReceivedByStepId.replace(stepId.get(), false, true)) {
                 return Decision.REJECT;
             }
-            isStepLate = StallMonitor.isOverdue(stepStartNanos);
+            isStepLate = StallMonitor.isStall(time.getNanos() - stepStartNanos);
             Attempt.Position position = new Attempt.Position(callName, callName, "", instance, null);
             return Decision.of(addAttempt(new Attempt(this, position, Injection.NONE, head), log.clientAttempts));
         }
@@ -324,7 +328,7 @@ public final class Run {
         log.unreachableInstance = instance;
     }
 
-    /** Returns the value of {@link System#nanoTime} at the last event. */
+    /** Returns the value of {@link TimeSource#getNanos} at the last event. */
     synchronized long getLastEventNanos() {
         return startNanos + lastEventNanos;
     }
@@ -337,12 +341,12 @@ public final class Run {
         return lastEventNanos;
     }
 
-    /** Returns the value of {@link System#nanoTime} at each event. */
+    /** Returns the value of {@link TimeSource#getNanos} at each event. */
     synchronized List<Long> listEventNanos() {
         return List.copyOf(eventNanos);
     }
 
     private long getElapsedNanos() {
-        return System.nanoTime() - startNanos;
+        return time.getNanos() - startNanos;
     }
 }

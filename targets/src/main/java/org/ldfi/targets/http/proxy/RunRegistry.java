@@ -25,6 +25,7 @@ import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
+import org.ldfi.targets.time.TimeSource;
 
 /** Starts and ends runs, and assigns each request that reaches a proxy to a run by its trace id. Thread-safe. */
 public final class RunRegistry {
@@ -32,6 +33,7 @@ public final class RunRegistry {
     private static final int MAX_LATE_CALL_COUNT = 10_000;
 
     final StandingCalls standingCalls = new StandingCalls();
+    private final TimeSource time;
 
     /** The runs that have not been removed, by {@link TraceContext#getKey}. */
     private final Map<String, Run> runsByKey = new HashMap<>();
@@ -67,6 +69,10 @@ public final class RunRegistry {
             long lastEventNanos,
             Map<String, Boolean> isEndedByParentId,
             Set<String> crashedInstances) {}
+
+    public RunRegistry(TimeSource time) {
+        this.time = time;
+    }
 
     /** Returns whether a run under {@code faults} has effects, or makes calls, that carry no trace id. */
     public boolean requiresExclusiveRun(FaultSet faults) {
@@ -113,7 +119,7 @@ public final class RunRegistry {
                     .forEach(caller ->
                             callerCache.lookUpCallers(candidates, caller).join());
         }
-        Run run = new Run(plan, runId);
+        Run run = new Run(plan, runId, time);
         synchronized (this) {
             runsByKey.put(TraceContext.toKey(run.getTraceId()), run);
             if (plan.isExclusive()) {
@@ -225,7 +231,7 @@ public final class RunRegistry {
     synchronized void recordIdleArrival(String text, TrafficProfile traffic) {
         if (!hasServedRequest && (idleTimesByText.size() < MAX_LATE_CALL_COUNT || idleTimesByText.containsKey(text))) {
             LongSummaryStatistics times = idleTimesByText.computeIfAbsent(text, key -> new LongSummaryStatistics());
-            times.accept(System.nanoTime());
+            times.accept(time.getNanos());
             traffic.learnPeriod(text, times);
         }
     }
@@ -238,7 +244,7 @@ public final class RunRegistry {
         }
         return !hasServedFaults
                 && cursorPolls.recordOtherContent(
-                        content.text(), System.nanoTime(), traffic.getPeriod(content.text(), true));
+                        content.text(), time.getNanos(), traffic.getPeriod(content.text(), true));
     }
 
     synchronized boolean hasServedRequest() {
@@ -296,7 +302,7 @@ public final class RunRegistry {
         if (runsByKey.isEmpty()) {
             outsideCommandCount++;
         } else if (idleCommandsByContent.size() < MAX_LATE_CALL_COUNT) {
-            long nowNanos = System.nanoTime();
+            long nowNanos = time.getNanos();
             idleCommandsByContent.compute(
                     content,
                     (key, earlier) ->
@@ -413,7 +419,7 @@ public final class RunRegistry {
                 Decision decision = run.decideRequest(parentIds, callName.get(), route.instance(), request);
                 Attempt attempt = decision.attempt();
                 if (attempt != null) {
-                    writeChildContexts(route.naming().getTraffic(), request, runContexts, attempt);
+                    TraceFormat.writeChildContexts(route.naming().getTraffic(), request, runContexts, attempt);
                 }
                 return decision;
             }
@@ -448,7 +454,7 @@ public final class RunRegistry {
             }
             if (run != null) {
                 if (lateCalls.size() < MAX_LATE_CALL_COUNT) {
-                    Duration delay = Duration.ofNanos(System.nanoTime() - run.lastEventNanos());
+                    Duration delay = Duration.ofNanos(time.getNanos() - run.lastEventNanos());
                     lateCalls.add(new LateCall(run.id(), run.faults(), callName.get(), route.instance(), delay));
                 }
                 return Decision.REJECT;
@@ -494,7 +500,7 @@ public final class RunRegistry {
             List<TraceContext> contexts = TraceContext.parseAll(request.headers()).stream()
                     .map(stale -> new TraceContext(stale.format(), run.getTraceId(), "", "", stale.flags()))
                     .toList();
-            writeChildContexts(route.naming().getTraffic(), request, contexts, attempt);
+            TraceFormat.writeChildContexts(route.naming().getTraffic(), request, contexts, attempt);
         }
         return decision;
     }
@@ -560,23 +566,6 @@ public final class RunRegistry {
 
     CallerCache getCallerCache() {
         return callerCache;
-    }
-
-    /** Some tracers pass on nothing but the trace id. Then only that can tell the calls of a crashed instance from the others. */
-    private static void writeChildContexts(
-            TrafficProfile traffic, HttpRequest request, List<TraceContext> contexts, Attempt attempt) {
-        Attempt.Position position = attempt.position;
-        boolean isCall = !position.path().isEmpty();
-        if (isCall && position.callerInstance() == null) {
-            traffic.hasUnknownCaller = true;
-        }
-        boolean needsTag = isCall && traffic.hasUnknownCaller && attempt.run.plan.hasMidRunCrash();
-        for (TraceContext parent : contexts) {
-            // A service that forwards the id of the client's step as a parent id would look like the client.
-            TraceContext context =
-                    !isCall ? parent.removeSpanId() : needsTag ? parent.withTag(position.instance()) : parent;
-            parent.format().writeChild(request.headers(), context, attempt.id);
-        }
     }
 
     private static <T> void rememberTrace(Map<String, T> traces, String key, T value) {

@@ -38,7 +38,11 @@ final class StallMonitor {
 
     /** Returns whether work that was due at {@code dueNanos} and takes no time is late by a stall. */
     static boolean isOverdue(long dueNanos) {
-        return System.nanoTime() - dueNanos > TimeUnit.MILLISECONDS.toNanos(MAX_GAP_MS);
+        return isStall(System.nanoTime() - dueNanos);
+    }
+
+    static boolean isStall(long delayNanos) {
+        return delayNanos > TimeUnit.MILLISECONDS.toNanos(MAX_GAP_MS);
     }
 
     /** Returns whether a stall overlaps the interval from {@code startNanos} to {@code endNanos}. */

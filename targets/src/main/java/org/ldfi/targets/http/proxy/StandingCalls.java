@@ -63,7 +63,7 @@ final class StandingCalls {
                 && laterValues.entrySet().stream().allMatch(later -> {
                     String firstValue = firstValues.getOrDefault(later.getKey(), "");
                     return firstValue.equals(later.getValue())
-                            || ((later.getKey() instanceof String
+                            || (((later.getKey() instanceof String)
                                             || DIGIT.matcher(firstValue).find())
                                     && isLaterCursor(firstValue, later.getValue()));
                 });

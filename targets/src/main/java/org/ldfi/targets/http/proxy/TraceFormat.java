@@ -1,6 +1,7 @@
 package org.ldfi.targets.http.proxy;
 
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -199,5 +200,22 @@ enum TraceFormat {
                 .flatMap(value -> Arrays.stream(value.split(",")))
                 .map(String::strip)
                 .filter(member -> !member.isEmpty());
+    }
+
+    /** Some tracers pass on nothing but the trace id. Then only that can tell the calls of a crashed instance from the others. */
+    static void writeChildContexts(
+            TrafficProfile traffic, HttpRequest request, List<TraceContext> contexts, Attempt attempt) {
+        Attempt.Position position = attempt.position;
+        boolean isCall = !position.path().isEmpty();
+        if (isCall && position.callerInstance() == null) {
+            traffic.hasUnknownCaller = true;
+        }
+        boolean needsTag = isCall && traffic.hasUnknownCaller && attempt.run.plan.hasMidRunCrash();
+        for (TraceContext parent : contexts) {
+            // A service that forwards the id of the client's step as a parent id would look like the client.
+            TraceContext context =
+                    !isCall ? parent.removeSpanId() : needsTag ? parent.withTag(position.instance()) : parent;
+            parent.format().writeChild(request.headers(), context, attempt.id);
+        }
     }
 }

@@ -1,0 +1,60 @@
+package org.ldfi.targets.http;
+
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import org.ldfi.targets.http.proxy.Proxies;
+import org.ldfi.targets.http.proxy.ProxyServer;
+import org.ldfi.targets.http.proxy.RunRegistry;
+import org.ldfi.targets.state.OutsideFiles;
+import org.ldfi.targets.time.TimeSource;
+
+/** Supplies the time, the network and the processes on which services are judged. Tests replace it with a simulation. */
+interface ServiceHost {
+    TimeSource getTime();
+
+    /** Returns how many watches of one experiment may be in progress at once. */
+    int getMaxWatchCount();
+
+    /** Returns the client that sends the steps of requests. */
+    HttpClient getClient();
+
+    Proxies createProxies(RunRegistry registry);
+
+    /** No command may start once {@code revocationFile} exists. */
+    ServiceProcesses createProcesses(
+            ServicesFile file, Deployment deployment, Path revocationFile, OutsideFiles outsideFiles)
+            throws IOException;
+
+    /** This machine. */
+    final class Local implements ServiceHost {
+        private final HttpClient client = StepClient.createHttpClient();
+
+        @Override
+        public TimeSource getTime() {
+            return TimeSource.SYSTEM;
+        }
+
+        @Override
+        public int getMaxWatchCount() {
+            return CopyPool.MAX_COPY_COUNT;
+        }
+
+        @Override
+        public HttpClient getClient() {
+            return client;
+        }
+
+        @Override
+        public Proxies createProxies(RunRegistry registry) {
+            return new ProxyServer(registry);
+        }
+
+        @Override
+        public ServiceProcesses createProcesses(
+                ServicesFile file, Deployment deployment, Path revocationFile, OutsideFiles outsideFiles)
+                throws IOException {
+            return new SystemProcesses(file, deployment, client, revocationFile, outsideFiles);
+        }
+    }
+}
