@@ -4,6 +4,7 @@ import static org.ldfi.campaign.proto.StopReason.STOP_REASON_MIXED_VERSIONS;
 
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -28,6 +29,7 @@ import org.ldfi.report.text.Formats;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
+import org.ldfi.targets.time.TimeSource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,6 +44,7 @@ import picocli.CommandLine.Option;
             "Exit codes: 0 no bug, 1 findings, 2 bad input, 3 incomplete, 4 internal error."
         })
 final class RunCommand extends Subcommand {
+    private static final Duration BASELINE_PROGRESS_INTERVAL = Duration.ofSeconds(15);
 
     @Mixin
     private OutputOptions outputOptions;
@@ -82,6 +85,19 @@ final class RunCommand extends Subcommand {
         }
     }
 
+    /** The baseline of real services precedes the campaign's progress line, and takes at least one window for late work. */
+    private TimeSource.Timer startBaselineProgress() {
+        getErr().println("Starting the services, and sending several requests without faults.");
+        long startNanos = TimeSource.SYSTEM.getNanos();
+        return TimeSource.SYSTEM.startTimer(
+                "baseline-progress",
+                BASELINE_PROGRESS_INTERVAL,
+                () -> getErr().println("["
+                        + Formats.formatDuration((double)
+                                TimeSource.SYSTEM.measureTimeSince(startNanos).toMillis())
+                        + "] running the baseline, and awaiting its late work (late_window_ms)"));
+    }
+
     private int runEmbedded(RunDeadline deadline) {
         TargetSpec spec = submissionOptions.readLocalSpec();
         ReportOptions reportOptions = outputOptions.getReportOptions();
@@ -90,11 +106,15 @@ final class RunCommand extends Subcommand {
         }
         try (TargetFactory factory = submissionOptions.createLocalFactory(spec)) {
             int workerCount = submissionOptions.getWorkerCount(factory);
-            if (spec instanceof TargetSpec.HttpServices) {
-                getErr().println("Starting the services, and sending several requests without faults.");
+            SubmissionOptions.Submission submission;
+            TimeSource.Timer progressTimer =
+                    spec instanceof TargetSpec.HttpServices ? startBaselineProgress() : () -> {};
+            try {
+                submission = submissionOptions.createSubmission(
+                        spec, factory, workerCount, reportOptions::readWarmStart, getErr());
+            } finally {
+                progressTimer.cancel();
             }
-            SubmissionOptions.Submission submission = submissionOptions.createSubmission(
-                    spec, factory, workerCount, reportOptions::readWarmStart, getErr());
             CampaignDefinition definition = submission.definition();
             StandaloneRuns reruns = new StandaloneRuns(
                     factory,

@@ -17,6 +17,7 @@ import org.ldfi.model.TargetException;
 import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.CopyPool.LeaseKind;
+import org.ldfi.targets.http.LeaseQueue.Priority;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
 import org.ldfi.targets.http.RunExecutor.RunMode;
 import org.ldfi.targets.state.FileScan;
@@ -107,7 +108,7 @@ final class ColdStartCheck {
             throws TargetException, IOException, InterruptedException {
         try {
             return unavailableReason == null
-                    && bed.withLease(LeaseKind.EXCLUSIVE, lease -> {
+                    && bed.withLease(LeaseKind.EXCLUSIVE, Priority.REPEAT, lease -> {
                         boolean result = work.perform(lease);
                         // Idle services must not stay in an overlay, where other programs do not see their locks.
                         lease.copy().restartSystem();

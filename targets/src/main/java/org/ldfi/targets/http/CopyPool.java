@@ -3,9 +3,8 @@ package org.ldfi.targets.http;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.InputException;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.http.LeaseQueue.Priority;
 import org.ldfi.targets.state.OutsideFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +38,7 @@ final class CopyPool implements AutoCloseable {
     private final OutsideFiles outsideFiles;
     private final CopyBudget budget = new CopyBudget();
     private final Map<SystemCopy, Integer> usedSlotsByCopy = new LinkedHashMap<>();
-    private final Deque<Thread> waitingThreads = new ArrayDeque<>();
+    private final LeaseQueue queue;
     private final Thread shutdownHook = new Thread(this::stopCopies, "stop-services");
     private final List<Deployment.AddressSwap> pendingSwaps = new ArrayList<>();
     private @Nullable DirectoryState directoryAtStart;
@@ -66,10 +66,11 @@ final class CopyPool implements AutoCloseable {
     }
 
     /** The use of one copy. With an exclusive lease, whatever happens in the copy is the holder's own effect. */
-    record Lease(CopyPool pool, SystemCopy copy, int slotCount, boolean isExclusive) implements AutoCloseable {
+    record Lease(CopyPool pool, SystemCopy copy, int slotCount, boolean isExclusive, boolean keepsReservation)
+            implements AutoCloseable {
         @Override
         public void close() {
-            pool.releaseSlots(copy, slotCount);
+            pool.releaseSlots(this);
         }
     }
 
@@ -78,6 +79,7 @@ final class CopyPool implements AutoCloseable {
         this.file = file;
         this.names = names;
         this.host = host;
+        this.queue = new LeaseQueue(host.getTime());
         this.outsideFiles = new OutsideFiles(
                 () -> Stream.concat(Stream.of(file.directory()), file.buildWatch().findNamedPaths().stream())
                         .toList());
@@ -126,10 +128,10 @@ final class CopyPool implements AutoCloseable {
         return file.copyCount() == null && canStartCopies(file) && file.hasUnkeyedCheck();
     }
 
-    /** Waits for a running copy.  */
-    Lease acquireLease(LeaseKind kind) throws TargetException, IOException, InterruptedException {
+    /** Waits for a running copy. A lease for a control run disregards {@code priority}. */
+    Lease acquireLease(LeaseKind kind, Priority priority) throws TargetException, IOException, InterruptedException {
         while (true) {
-            Lease lease = reserveSlots(kind);
+            Lease lease = reserveSlots(kind, priority);
             boolean isUsable = false;
             try {
                 isUsable = lease.copy().isHealthy() || (lease.isExclusive() && startCopy(lease.copy()));
@@ -186,6 +188,18 @@ final class CopyPool implements AutoCloseable {
         return (hasWorkingCopy ? countUsableCopies() : countCopies(file)) <= 1;
     }
 
+    /** If {@code lease} holds the only copy, keeps that for the further work on a failure. */
+    synchronized void reserveCopy(Lease lease) {
+        if (lease.isExclusive() && allowsOnlyOneCopy() && !queue.isEmpty()) {
+            queue.reserveCopy();
+        }
+    }
+
+    /** Returns whether a first run, or the work on a failure, is waiting for the only copy. */
+    synchronized boolean hasUrgentRequest() {
+        return allowsOnlyOneCopy() && queue.hasUrgentRequest();
+    }
+
     /** Returns how many of the usable copies have no lease, or are not started yet. */
     synchronized int countAvailableCopies() {
         return (int) Math.max(
@@ -234,33 +248,35 @@ final class CopyPool implements AutoCloseable {
         }
     }
 
-    /** Requests are served in order, so that shared leases do not starve an exclusive one; but see {@link #findSharedCopy}. */
-    private synchronized Lease reserveSlots(LeaseKind requestedKind)
+    /** Requests of one priority are served in order, so that shared leases do not starve an exclusive one; but see {@link #findSharedCopy}. */
+    private synchronized Lease reserveSlots(LeaseKind requestedKind, Priority priority)
             throws TargetException, IOException, InterruptedException {
         LeaseKind kind = requestedKind == LeaseKind.SHARED_CONTROL ? LeaseKind.SHARED : requestedKind;
-        if (requestedKind == LeaseKind.CONTROL || requestedKind == LeaseKind.SHARED_CONTROL) {
-            waitingThreads.addFirst(Thread.currentThread());
-        } else {
-            waitingThreads.addLast(Thread.currentThread());
-        }
+        boolean isControl = requestedKind == LeaseKind.CONTROL || requestedKind == LeaseKind.SHARED_CONTROL;
+        LeaseQueue.Request request = queue.addRequest(isControl ? Priority.CONTROL : priority);
         try {
             while (true) {
                 checkOpen();
                 if (startFailure != null) {
                     throw startFailure;
                 }
-                SystemCopy copy =
-                        Thread.currentThread().equals(waitingThreads.peek()) ? chooseCopy(kind) : findSharedCopy(kind);
+                Duration delay = queue.getDelay(request);
+                if (!delay.isZero()) {
+                    host.getTime().awaitNotification(this, delay);
+                    continue;
+                }
+                SystemCopy copy = queue.isFirst(request) ? chooseCopy(kind) : findSharedCopy(kind);
                 if (copy != null) {
                     int slotCount = kind != LeaseKind.SHARED || !copy.isHealthy() ? file.concurrency() : 1;
                     usedSlotsByCopy.merge(copy, slotCount, Integer::sum);
                     exclusiveLeaseCount += slotCount == file.concurrency() ? 1 : 0;
-                    return new Lease(this, copy, slotCount, slotCount == file.concurrency());
+                    return new Lease(
+                            this, copy, slotCount, slotCount == file.concurrency(), request.keepsReservation());
                 }
                 wait();
             }
         } finally {
-            waitingThreads.remove(Thread.currentThread());
+            queue.removeRequest(request);
             notifyAll();
         }
     }
@@ -352,9 +368,12 @@ final class CopyPool implements AutoCloseable {
         }
     }
 
-    private synchronized void releaseSlots(SystemCopy copy, int slotCount) {
-        usedSlotsByCopy.computeIfPresent(copy, (key, usedCount) -> usedCount - slotCount);
-        exclusiveLeaseCount -= slotCount == file.concurrency() ? 1 : 0;
+    private synchronized void releaseSlots(Lease lease) {
+        usedSlotsByCopy.computeIfPresent(lease.copy(), (key, usedCount) -> usedCount - lease.slotCount());
+        exclusiveLeaseCount -= lease.isExclusive() ? 1 : 0;
+        if (lease.keepsReservation()) {
+            reserveCopy(lease);
+        }
         notifyAll();
     }
 
@@ -395,7 +414,7 @@ final class CopyPool implements AutoCloseable {
             return null;
         }
         exclusiveLeaseCount++;
-        return new Lease(this, copy, file.concurrency(), true);
+        return new Lease(this, copy, file.concurrency(), true, false);
     }
 
     private void stopCopies() {

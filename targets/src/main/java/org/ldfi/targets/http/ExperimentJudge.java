@@ -2,9 +2,11 @@ package org.ldfi.targets.http;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -21,6 +23,7 @@ import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.CopyPool.LeaseKind;
 import org.ldfi.targets.http.Knowledge.CallSite;
 import org.ldfi.targets.http.Knowledge.Reach;
+import org.ldfi.targets.http.LeaseQueue.Priority;
 import org.ldfi.targets.http.RepeatPolicy.Decision;
 import org.ldfi.targets.http.RunClassifier.Sample;
 import org.ldfi.targets.http.RunClassifier.VoidCause;
@@ -150,7 +153,11 @@ final class ExperimentJudge {
             return judgeBaseline(trial, baseline, mode != AnswerMode.UNWATCHED);
         }
         getBaselineReach(experiment, knowledge, baseline);
-        Runs runs = runExperiment(trial, baseline);
+        Runs runs = runExperiment(trial, baseline, Collections.min(List.of(trial.getPriority(), Priority.FIRST_RUN)))
+                .orElse(null);
+        runs = runs != null
+                ? runs
+                : runExperiment(trial, baseline, trial.getPriority()).orElseThrow();
         List<Observation> observations =
                 runs.samples().stream().map(Sample::run).toList();
         Decision decision = runs.decision();
@@ -366,7 +373,8 @@ final class ExperimentJudge {
         return trial.knowledge().findReach(subset);
     }
 
-    private Runs runExperiment(Trial trial, Baseline baseline)
+    /** Returns nothing if {@code priority} is that of a first run, which has passed while another experiment awaited its own. */
+    private Optional<Runs> runExperiment(Trial trial, Baseline baseline, Priority priority)
             throws TargetException, IOException, InterruptedException {
         Experiment experiment = trial.experiment();
         int repeatCount = bed.file.repeatCount();
@@ -374,7 +382,7 @@ final class ExperimentJudge {
         int passCount = experiment.faults().size() == 1 && repeatCount > 1 ? 2 * repeatCount : repeatCount;
         boolean isShared = CopyDriver.canShareCopy(bed.file, baseline)
                 && experiment.faults().countCrashes() == 0;
-        return bed.withLease(isShared ? LeaseKind.SHARED : LeaseKind.EXCLUSIVE, lease -> {
+        return bed.withLease(isShared ? LeaseKind.SHARED : LeaseKind.EXCLUSIVE, priority, lease -> {
             trial.checkCurrent();
             Tally tally = new Tally(
                     trial,
@@ -383,7 +391,12 @@ final class ExperimentJudge {
                     bed.failures.countUnexplainedFailures(experiment),
                     bed.failures.needsRefutation(experiment) || bed.gaps.hasPendingGap(experiment));
             PhaseRunner runner = new PhaseRunner(trial, baseline, lease, tally);
-            Decision decision = runner.runUntilDecided();
+            Decision decision = runner.runUntilDecided(() -> priority == Priority.FIRST_RUN
+                    && trial.getPriority() == Priority.REPEAT
+                    && bed.pool.hasUrgentRequest());
+            if (decision == null) {
+                return Optional.empty();
+            }
             if (decision.sample().hasFailed() && bed.names.hasSwappedHeader(experiment.faults())) {
                 checkCallOrder(trial, baseline, lease, decision.sample());
             }
@@ -408,7 +421,10 @@ final class ExperimentJudge {
                     unfiredFaults.add(fault);
                 }
             }
-            return new Runs(decision, tally.listSamples(), unfiredFaults);
+            if (trial.getPriority() == Priority.FAILURE) {
+                bed.pool.reserveCopy(lease);
+            }
+            return Optional.of(new Runs(decision, tally.listSamples(), unfiredFaults));
         });
     }
 

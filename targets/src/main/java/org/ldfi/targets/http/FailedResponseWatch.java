@@ -148,7 +148,9 @@ record FailedResponseWatch(TestBed bed, LateWorkWatch lateWork, Trial trial, Bas
     private @Nullable Observation performWatch(Window window, boolean isWholeSystem)
             throws TargetException, IOException, InterruptedException {
         return bed.withLease(
-                        LeaseKind.EXCLUSIVE, lease -> Optional.ofNullable(window.findFailure(lease, isWholeSystem)))
+                        LeaseKind.EXCLUSIVE,
+                        trial.getPriority(),
+                        lease -> Optional.ofNullable(window.findFailure(lease, isWholeSystem)))
                 .orElse(null);
     }
 

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +126,7 @@ final class InterferenceCheck {
         if (tally.listSamples().stream().anyMatch(sample -> sample.hasFailed() == answer.hasFailed())) {
             return true;
         }
-        Decision decision = runner.runUntilDecided();
+        Decision decision = Objects.requireNonNull(runner.runUntilDecided(() -> false));
         if (decision.flakiness() != null && !answer.hasFailed()) {
             bed.invalidations.invalidateAnswers("further runs of ["
                     + answer.experiment().faults() + "] contradict its pass: " + decision.flakiness());

@@ -120,27 +120,35 @@ final class LateWorkWatch {
                                         bed.file, baseline, trial.experiment().faults(), List.of())
                         / SPLIT_FACTOR);
         boolean isFirstHolder = claimHold(trial);
-        LateFailure late = performWatches(
+        Function<List<RunMode>, List<Watch>> lastingWatches = modes -> modes.stream()
+                .flatMap(mode -> watches.apply(mode).limit(baseline.isUniform(true) ? 1 : Long.MAX_VALUE))
+                .toList();
+        // These take two windows. With one copy or shared windows they would delay the others, so they follow a pass.
+        List<RunMode> earlyModes = bed.pool.countUsableCopies() > 1 && !bed.file.isStateless()
+                ? listLastingModes(trial, isFirstHolder)
+                : List.of();
+        List<LateFailure> failures = performWatches(
                 trial,
-                watches.apply(RunMode.JUDGED)
-                        .flatMap(watch -> Collections.nCopies(runCount, watch).stream())
+                Stream.concat(
+                                lastingWatches.apply(earlyModes).stream(),
+                                watches.apply(RunMode.JUDGED)
+                                        .flatMap(watch -> Collections.nCopies(runCount, watch).stream()))
                         .toList());
-        List<RunMode> modes = new ArrayList<>();
-        if (isFirstHolder || bed.settleTimes.needsHold(trial.experiment())) {
-            modes.add(RunMode.HELD);
-        }
-        if (needsDelayedRequest(trial.experiment(), isFirstHolder)) {
-            modes.add(RunMode.DELAYED);
-        }
+        LateFailure late = chooseFailure(
+                failures.stream().filter(failure -> failure.watch().mode() == RunMode.JUDGED));
+        List<RunMode> modes = listLastingModes(trial, isFirstHolder);
         if ((late == null || late.decision().flakiness() != null) && !modes.isEmpty()) {
-            LateFailure held = performWatches(
+            failures.addAll(performWatches(
                     trial,
-                    modes.stream()
-                            .flatMap(mode -> watches.apply(mode).limit(baseline.isUniform(true) ? 1 : Long.MAX_VALUE))
-                            .toList());
+                    lastingWatches.apply(modes.stream()
+                            .filter(mode -> !earlyModes.contains(mode))
+                            .toList())));
+            LateFailure held = chooseFailure(
+                    failures.stream().filter(failure -> failure.watch().mode() != RunMode.JUDGED));
             if (held == null && needsRepeatedRequests(trial)) {
-                held = performWatches(
-                        trial, watches.apply(RunMode.REPEATED).limit(1).toList());
+                held = chooseFailure(performWatches(
+                        trial, watches.apply(RunMode.REPEATED).limit(1).toList())
+                        .stream());
             }
             if (held != null
                     && held.watch().mode() != RunMode.HELD
@@ -205,7 +213,19 @@ final class LateWorkWatch {
                 .noneMatch(fault -> fault.kind().isOnAttempt());
     }
 
-    private @Nullable LateFailure performWatches(Trial trial, List<Watch> watches)
+    /** Returns the modes of the watches in which the faults of {@code trial} last. A window may show that it needs a further one. */
+    private List<RunMode> listLastingModes(Trial trial, boolean isFirstHolder) {
+        List<RunMode> modes = new ArrayList<>();
+        if (isFirstHolder || bed.settleTimes.needsHold(trial.experiment())) {
+            modes.add(RunMode.HELD);
+        }
+        if (needsDelayedRequest(trial.experiment(), isFirstHolder)) {
+            modes.add(RunMode.DELAYED);
+        }
+        return modes;
+    }
+
+    private List<LateFailure> performWatches(Trial trial, List<Watch> watches)
             throws TargetException, IOException, InterruptedException {
         List<LateFailure> failures = new CopyOnWriteArrayList<>();
         try (TaskGroup tasks = new TaskGroup(bed.host.getMaxWatchCount())) {
@@ -214,8 +234,12 @@ final class LateWorkWatch {
             tasks.awaitTasks();
         }
         trial.checkCurrent();
-        return failures.stream()
-                .min(Comparator.comparing((LateFailure late) -> late.decision().flakiness() != null)
+        return failures;
+    }
+
+    private static @Nullable LateFailure chooseFailure(Stream<LateFailure> failures) {
+        return failures.min(Comparator.comparing(
+                                (LateFailure late) -> late.decision().flakiness() != null)
                         .thenComparingInt(late -> late.watch().phase()))
                 .orElse(null);
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Fault;
@@ -101,10 +102,13 @@ final class PhaseRunner {
         }
     }
 
-    /** Adds rounds, each with one run of every phase, until the tally has a decision. */
-    Decision runUntilDecided() throws DisturbedRunException, TargetException, IOException, InterruptedException {
+    /** Adds rounds, each with one run of every phase, until the tally has a decision. Returns null if {@code mustYield} after the first run. */
+    @Nullable
+    Decision runUntilDecided(BooleanSupplier mustYield)
+            throws DisturbedRunException, TargetException, IOException, InterruptedException {
         try {
-            return addRounds();
+            addVerifiedRun(0);
+            return mustYield.getAsBoolean() ? null : addRounds();
         } catch (DisturbedRunException e) {
             if (e.resumeFailure != null) {
                 bed.failures.addResumeFailure(trial.experiment(), e.resumeFailure);
@@ -113,11 +117,12 @@ final class PhaseRunner {
         }
     }
 
+    /** The first run of the first round has been added. */
     private Decision addRounds() throws DisturbedRunException, TargetException, IOException, InterruptedException {
         Decision decision = tally.getDecision();
         boolean needsConsecutiveRuns = !baseline.isUniform(false) && bed.file.repeatCount() > 1;
-        for (; decision == null; decision = tally.getDecision()) {
-            for (int phase = 0; phase < driver.countPhases() && tally.getDecision() == null; phase++) {
+        for (int firstPhase = 1; decision == null; firstPhase = 0, decision = tally.getDecision()) {
+            for (int phase = firstPhase; phase < driver.countPhases() && tally.getDecision() == null; phase++) {
                 if (needsRun(phase) && !repeatWithoutRestart(phase)) {
                     addVerifiedRun(phase);
                 }

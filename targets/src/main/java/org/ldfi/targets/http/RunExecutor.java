@@ -472,8 +472,10 @@ final class RunExecutor {
     private boolean awaitWork(Run run, Duration settleTime, Duration timeout, boolean hasPassed)
             throws InterruptedException {
         long startNanos = time.getNanos();
+        Set<String> firstWaitingPaths = null;
         while (!run.awaitIdle(settleTime, CLOSE_TIMEOUT)) {
             RunRecord record = run.getRecord();
+            firstWaitingPaths = firstWaitingPaths == null ? record.getWaitingPaths() : firstWaitingPaths;
             List<String> waitingCalls = record.getWaitingPaths().stream()
                     .map(path -> ATTEMPT_NUMBER.matcher(path).replaceAll(""))
                     .toList();
@@ -490,7 +492,8 @@ final class RunExecutor {
                     && !waitingCalls.isEmpty()
                     && elapsed.compareTo(file.timing().lateWindow()) < 0;
             if (elapsed.compareTo(timeout) >= 0 && !awaitsWindow) {
-                if (awaitsOnlyCallers && run.getIdleTime().compareTo(elapsed) >= 0 && hasPassed) {
+                // Other messages, such as a heartbeat, may have come meanwhile.
+                if (awaitsOnlyCallers && hasPassed && firstWaitingPaths.equals(record.getWaitingPaths())) {
                     unclosedCalls.addAll(waitingCalls);
                 }
                 return run.getIdleTime().compareTo(settleTime) >= 0;

@@ -24,6 +24,7 @@ import org.ldfi.model.TargetException;
 import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.http.CopyPool.Lease;
 import org.ldfi.targets.http.CopyPool.LeaseKind;
+import org.ldfi.targets.http.LeaseQueue.Priority;
 import org.ldfi.targets.http.RunExecutor.DisturbedRunException;
 import org.ldfi.targets.http.RunExecutor.RunMode;
 import org.ldfi.targets.time.TimeSource;
@@ -241,19 +242,26 @@ final class TestBed implements AutoCloseable {
         }
     }
 
-    /** Performs {@code work}, and again with an exclusive lease for as long as it is disturbed. */
+    /** As below, for work that no single experiment awaits. */
     <T> T withLease(LeaseKind kind, LeasedWork<T> work) throws TargetException, IOException, InterruptedException {
-        if (Objects.requireNonNullElse(file.copyCount(), pool.countUsableCopies()) > 1) {
-            return repeatWork(kind, work);
-        }
-        reportSharedState();
-        return exclusiveAccess.performAction(() -> repeatWork(kind, work));
+        return withLease(kind, Priority.FIRST_RUN, work);
     }
 
-    private <T> T repeatWork(LeaseKind kind, LeasedWork<T> work)
+    /** Performs {@code work}, and again with an exclusive lease for as long as it is disturbed. */
+    <T> T withLease(LeaseKind kind, Priority priority, LeasedWork<T> work)
+            throws TargetException, IOException, InterruptedException {
+        if (Objects.requireNonNullElse(file.copyCount(), pool.countUsableCopies()) > 1) {
+            return repeatWork(kind, priority, work);
+        }
+        reportSharedState();
+        return exclusiveAccess.performAction(() -> repeatWork(kind, priority, work));
+    }
+
+    private <T> T repeatWork(LeaseKind kind, Priority priority, LeasedWork<T> work)
             throws TargetException, IOException, InterruptedException {
         for (int count = 0; count < MAX_DISTURBANCE_COUNT; count++) {
-            try (Lease lease = pool.acquireLease(kind == LeaseKind.SHARED && count > 0 ? LeaseKind.EXCLUSIVE : kind)) {
+            try (Lease lease =
+                    pool.acquireLease(kind == LeaseKind.SHARED && count > 0 ? LeaseKind.EXCLUSIVE : kind, priority)) {
                 return work.perform(lease);
             } catch (DisturbedRunException e) {
                 pool.checkOpen();

@@ -4,6 +4,7 @@ import java.time.Duration;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.http.LeaseQueue.Priority;
 import org.ldfi.targets.http.TestBed.OutdatedRunException;
 
 /**
@@ -28,6 +29,11 @@ record Trial(TestBed bed, Knowledge knowledge, Experiment experiment, int settle
     /** Returns the experiment with the same seed and request, and {@code faults}. */
     Experiment deriveExperiment(FaultSet faults) {
         return new Experiment(experiment.seed(), experiment.request(), faults);
+    }
+
+    /** Returns the priority of the leases that follow the first run. */
+    Priority getPriority() {
+        return bed.failures.countUnexplainedFailures(experiment) > 0 ? Priority.FAILURE : Priority.REPEAT;
     }
 
     boolean isCurrent() {

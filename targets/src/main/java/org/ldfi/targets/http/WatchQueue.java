@@ -54,7 +54,7 @@ final class WatchQueue {
         List<Entry> group = new ArrayList<>();
         List<WatchResult> results = List.of();
         try {
-            results = bed.withLease(LeaseKind.WATCH, lease -> {
+            results = bed.withLease(LeaseKind.WATCH, watch.trial().getPriority(), lease -> {
                 if (group.isEmpty()) {
                     group.addAll(takeGroup(entry, 1 + bed.pool.countAvailableCopies()));
                 }

@@ -63,15 +63,15 @@ final class StandingCalls {
                 && laterValues.entrySet().stream().allMatch(later -> {
                     String firstValue = firstValues.getOrDefault(later.getKey(), "");
                     return firstValue.equals(later.getValue())
-                            || (((later.getKey() instanceof String)
+                            || ((later.getKey() instanceof String
                                             || DIGIT.matcher(firstValue).find())
                                     && isLaterCursor(firstValue, later.getValue()));
                 });
     }
 
     private static boolean isLaterCursor(String firstValue, String laterValue) {
-        return INTEGER.matcher(firstValue).matches()
-                        && INTEGER.matcher(laterValue).matches()
+        return (INTEGER.matcher(firstValue).matches()
+                        && INTEGER.matcher(laterValue).matches())
                 ? new BigInteger(laterValue).compareTo(new BigInteger(firstValue)) > 0
                 : DIGIT.matcher(laterValue).find();
     }
