@@ -20,8 +20,8 @@
   <modules>
     <module>core</module>
     <module>api</module>
-    <module>junit</module>
     <module>targets</module>
+    <module>junit</module>
     <module>cluster</module>
     <module>cli</module>
     <module>benchmarks</module>

@@ -13,7 +13,7 @@ import org.ldfi.model.Target;
 
 /** A {@link Simulation} as the target of a campaign. */
 public final class SimulationTarget implements Target {
-    private static final List<FaultKind> FAULT_KINDS = List.of(
+    static final List<FaultKind> FAULT_KINDS = List.of(
             FaultKind.CRASH,
             FaultKind.DROP_REQUEST,
             FaultKind.DROP_RESPONSE,

@@ -1,0 +1,56 @@
+package org.ldfi.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Request;
+import org.ldfi.model.Target;
+import org.ldfi.targets.TargetFactory;
+import org.ldfi.targets.TargetSpec;
+
+class SimulationCommandTest {
+    @Test
+    @Timeout(300)
+    void commandGivesTheJudgementsOfTheSimulationInProcess() throws Exception {
+        String command = "'%s' -cp '%s' %s %s defineShop v7"
+                .formatted(
+                        Path.of(System.getProperty("java.home"), "bin", "java"),
+                        System.getProperty("java.class.path"),
+                        SimulationCommand.class.getName(),
+                        getClass().getName());
+        try (TargetFactory factory =
+                        TargetSpec.Command.of(command, Duration.ofMinutes(2)).createFactory();
+                Target target = factory.openTarget()) {
+            for (List<String> faults : List.of(
+                    List.<String>of(), List.of("drop-response:store.deadline1@1"), List.of("service-error:store"))) {
+                Experiment experiment =
+                        new Experiment(1, new Request(Map.of("city", "Zürich")), FaultSet.parse(faults));
+                Evidence expected =
+                        new SimulationTarget(this::defineShop).run(experiment).withDefaults("v7", null);
+
+                assertThat(expected.passed()).isEqualTo(faults.isEmpty());
+                assertThat(EvidenceChecker.checkEvidence(experiment, target.run(experiment))
+                                .judgement())
+                        .isEqualTo(EvidenceChecker.checkEvidence(experiment, expected)
+                                .judgement());
+            }
+        }
+    }
+
+    void defineShop(Simulation simulation) {
+        simulation.addService("store", 2, context -> {
+            System.out.println("a log line of the store");
+            return context.hasAttribute("city", "Zürich") ? "ok" : "error";
+        });
+        simulation.setClient(context -> context.runWithDeadline(100, branch -> branch.call("store", 50)));
+    }
+}
