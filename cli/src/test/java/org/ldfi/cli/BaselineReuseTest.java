@@ -81,7 +81,7 @@ class BaselineReuseTest {
     @Test
     void lineageOfAnIncompleteBaselineIsNotReused() throws IOException {
         Path mesh = Files.writeString(directory.resolve("mesh.yaml"), MESH.formatted(3));
-        runCampaign("first", List.of(mesh, "--max-experiments=3")).assertExitCode(ExitCode.INCOMPLETE);
+        runCampaign("first", List.of(mesh, "--max-experiments=1")).assertExitCode(ExitCode.INCOMPLETE);
 
         CommandResult second = runCampaign("second", List.of(mesh, "--baseline", directory.resolve("first")));
 
