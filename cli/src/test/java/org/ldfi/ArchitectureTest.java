@@ -38,7 +38,7 @@ class ArchitectureTest {
         "cluster, model lineage solver campaign mesh meshfile files targets",
         "api, model lineage solver campaign files cluster",
         "report, model lineage solver campaign files",
-        "importer, model meshfile report",
+        "importer, model mesh meshfile report",
     })
     void dependenciesPointOneWay(String layer, String allowedLayers) {
         List<String> allowed = List.of(toPackages(layer + " " + allowedLayers));

@@ -17,6 +17,7 @@ import org.ldfi.campaign.proto.CoverageMessage;
 import org.ldfi.campaign.proto.ProgressSample;
 import org.ldfi.mesh.CampaignPart;
 import org.ldfi.mesh.UnreachedSteps;
+import org.ldfi.meshfile.MeshFile;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
@@ -179,7 +180,9 @@ final class ResultExporter {
                         .map(gap -> new CampaignResult.WaivedGap(CoverageCodec.decodeGap(gap), gap.getWaiverReason()))
                         .toList(),
                 Stream.concat(
-                                listTargetLimits().stream(),
+                                Stream.concat(
+                                        findMesh().flatMap(mesh -> MeshFile.findImportLimit(mesh.text())).stream(),
+                                        listTargetLimits().stream()),
                                 coverage.getLimitsList().stream().map(CoverageCodec::decodeLimit))
                         .toList(),
                 CampaignClient.decodeFindings(status).stream()

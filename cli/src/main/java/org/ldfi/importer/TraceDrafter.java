@@ -22,24 +22,6 @@ import org.ldfi.model.InputException;
 final class TraceDrafter {
     private static final Pattern URL_ORIGIN = Pattern.compile("\\w+://[^/?#]+");
     private static final Set<String> HTTP_METHODS = Set.of("GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS");
-    private static final String[] STORE_KEYS = {"db.system.name", "db.system", "db.type", "messaging.system"};
-
-    /** The tags of a call to a database, which many libraries set without the span's kind or the database's type. */
-    private static final String[] DATABASE_KEYS = {
-        "db.system.name",
-        "db.system",
-        "db.type",
-        "db.query.text",
-        "db.statement",
-        "db.namespace",
-        "db.name",
-        "db.instance",
-        "sql.query",
-        "jdbc.query",
-        "jdbc.query[0]"
-    };
-    /** These run in the process of their caller. */
-    private static final Set<String> EMBEDDED_DATABASES = Set.of("derby", "h2", "h2database", "hsqldb", "sqlite");
 
     /** What the traces show of one service. */
     private static final class Observed {
@@ -138,31 +120,26 @@ final class TraceDrafter {
         if (parent != null && !parent.isMessaging() && !span.isMessaging()) {
             addCall(parent.service(), span.service(), false);
         }
-        boolean isQuery = isQuery(span);
+        boolean isQuery = span.isQuery();
         boolean hasTracedCallee = trace.getChildren(span).stream()
                 .anyMatch(child -> !child.service().equals(span.service())
-                        || isQuery(child)
+                        || child.isQuery()
                         || (child.kind() != Kind.INTERNAL && !isQuery));
         if (span.isMessaging() || ((span.kind() == Kind.CLIENT || isQuery) && !hasTracedCallee)) {
             addUntracedCall(span);
         }
     }
 
-    private static boolean isQuery(TraceSpan span) {
-        return span.kind() != Kind.SERVER && !span.findTag(DATABASE_KEYS).isEmpty();
-    }
-
     /** Adds the callee that only {@code span} shows. */
     private void addUntracedCall(TraceSpan span) {
-        String store = span.findTag(STORE_KEYS);
-        String peerTag =
-                span.findTag("service.peer.name", "peer.service", "server.address", "net.peer.name", "peer.hostname");
+        String store = span.findStoreType();
+        String peerTag = span.findPeerTag();
         Matcher origin = URL_ORIGIN.matcher(span.findTag("url.full", "http.url"));
         String peer = getPeerName(peerTag.isEmpty() && origin.lookingAt() ? origin.group() : peerTag);
-        if (peer.isEmpty() && EMBEDDED_DATABASES.contains(store)) {
+        if (peer.isEmpty() && span.isEmbeddedQuery()) {
             return;
         }
-        String type = store.isEmpty() && isQuery(span) ? "database" : store;
+        String type = store.isEmpty() && span.isQuery() ? "database" : store;
         String callee = peer.isEmpty() || (!type.isEmpty() && peer.matches("localhost|[\\d.]+")) ? type : peer;
         boolean isStore = span.isMessaging()
                 || !type.isEmpty()

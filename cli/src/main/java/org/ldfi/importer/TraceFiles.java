@@ -59,7 +59,7 @@ final class TraceFiles {
     }
 
     /** Omits hidden files, such as {@code .DS_Store}. */
-    private static List<Path> listFiles(Path source) {
+    static List<Path> listFiles(Path source) {
         try (Stream<Path> paths = Files.walk(source, FileVisitOption.FOLLOW_LINKS)) {
             return paths.filter(path -> !Files.isDirectory(path) && !("/" + source.relativize(path)).contains("/."))
                     .sorted()

@@ -102,7 +102,10 @@ final class TraceGrouper implements AutoCloseable {
                     span.parentId(),
                     span.kind().name(),
                     span.service(),
-                    span.instance());
+                    span.instance(),
+                    span.name());
+            output.writeLong(span.startUs());
+            output.writeLong(span.endUs());
         }
         return bytes.toByteArray();
     }
@@ -143,6 +146,9 @@ final class TraceGrouper implements AutoCloseable {
                 TraceSpan.Kind.valueOf(readString(input)),
                 readString(input),
                 readString(input),
+                readString(input),
+                input.getLong(),
+                input.getLong(),
                 tags);
     }
 

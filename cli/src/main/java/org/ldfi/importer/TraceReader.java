@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -62,6 +63,12 @@ final class TraceReader {
         for (JsonNode scope : getOtlpList(json, location, SCOPE_KEYS)) {
             for (JsonNode span : getOtlpList(scope, location, "spans")) {
                 String kind = span.path("kind").asString("");
+                Map<String, String> tags = convertAttributes(span, location);
+                JsonNode status = span.path("status");
+                if (List.of("2", "STATUS_CODE_ERROR")
+                        .contains(status.path("code").asString(""))) {
+                    tags.put(TraceSpan.ERROR_TAG, status.path("message").asString(""));
+                }
                 spans.add(new TraceSpan(
                         readOtlpId(span, "traceId", "trace_id"),
                         readOtlpId(span, "spanId", "span_id"),
@@ -75,7 +82,10 @@ final class TraceReader {
                         },
                         service,
                         instance,
-                        convertAttributes(span, location)));
+                        span.path("name").asString(""),
+                        readOtlpTimeUs(span, "startTimeUnixNano", "start_time_unix_nano"),
+                        readOtlpTimeUs(span, "endTimeUnixNano", "end_time_unix_nano"),
+                        tags));
             }
         }
         return spans;
@@ -100,14 +110,18 @@ final class TraceReader {
         return span.path(span.has(key) ? key : protobufKey).asString("").toLowerCase(Locale.ROOT);
     }
 
+    private static long readOtlpTimeUs(JsonNode span, String key, String protobufKey) {
+        return span.path(span.has(key) ? key : protobufKey).asLong(0) / 1000;
+    }
+
     private static Map<String, String> convertAttributes(JsonNode owner, String location) {
         Map<String, String> tags = new HashMap<>();
         for (JsonNode attribute : getOtlpList(owner, location, "attributes")) {
-            JsonNode value = attribute.path("value");
+            // The only key of a value names its type.
+            Iterator<JsonNode> values = attribute.path("value").iterator();
             tags.put(
                     attribute.path("key").asString(""),
-                    value.path(value.has("stringValue") ? "stringValue" : "string_value")
-                            .asString(""));
+                    values.hasNext() ? values.next().asString("") : "");
         }
         return tags;
     }
@@ -125,6 +139,7 @@ final class TraceReader {
                     ? span.path("process")
                     : trace.path("processes").path(processId);
             Map<String, String> tags = convertJaegerTags(span);
+            long startUs = span.path("startTime").asLong(0);
             spans.add(new TraceSpan(
                     span.path("traceID").asString(""),
                     span.path("spanID").asString(""),
@@ -133,6 +148,9 @@ final class TraceReader {
                     process.path("serviceName").asString(""),
                     instancesByProcess.computeIfAbsent(
                             process, key -> TraceSpan.findValue(convertJaegerTags(process), INSTANCE_KEYS)),
+                    span.path("operationName").asString(""),
+                    startUs,
+                    startUs + span.path("duration").asLong(0),
                     tags));
         }
         return spans;
@@ -186,6 +204,9 @@ final class TraceReader {
                 Kind.fromName(String.valueOf(span.kind())),
                 Objects.toString(span.localServiceName(), ""),
                 endpoint == null ? "" : Objects.toString(endpoint.ipv4(), ""),
+                Objects.toString(span.name(), ""),
+                span.timestampAsLong(),
+                span.timestampAsLong() + span.durationAsLong(),
                 tags);
     }
 

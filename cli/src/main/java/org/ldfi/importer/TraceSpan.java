@@ -2,6 +2,7 @@ package org.ldfi.importer;
 
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A span of any trace format. Absent text is empty.
@@ -17,7 +18,30 @@ record TraceSpan(
         Kind kind,
         String service,
         String instance,
+        String name,
+        long startUs,
+        long endUs,
         Map<String, String> tags) {
+    /** Marks a failed span unless it is {@code false}. It may hold a message. */
+    static final String ERROR_TAG = "error";
+
+    /** The tags of a call to a database, which many libraries set without the span's kind or the database's type. */
+    private static final String[] DATABASE_KEYS = {
+        "db.system.name",
+        "db.system",
+        "db.type",
+        "db.query.text",
+        "db.statement",
+        "db.namespace",
+        "db.name",
+        "db.instance",
+        "sql.query",
+        "jdbc.query",
+        "jdbc.query[0]"
+    };
+    /** These run in the process of their caller. */
+    private static final Set<String> EMBEDDED_DATABASES = Set.of("derby", "h2", "h2database", "hsqldb", "sqlite");
+
     enum Kind {
         CLIENT,
         SERVER,
@@ -59,6 +83,24 @@ record TraceSpan(
     /** OpenTelemetry gives all services that set no name the same one, such as {@code unknown_service:java}. */
     boolean hasServiceName() {
         return !service.isBlank() && !service.startsWith("unknown_service");
+    }
+
+    boolean isQuery() {
+        return kind != Kind.SERVER && !findTag(DATABASE_KEYS).isEmpty();
+    }
+
+    boolean isEmbeddedQuery() {
+        return EMBEDDED_DATABASES.contains(findStoreType()) && findPeerTag().isEmpty();
+    }
+
+    /** Returns the type of the database or broker, such as {@code redis}, or the empty string. */
+    String findStoreType() {
+        return findTag("db.system.name", "db.system", "db.type", "messaging.system");
+    }
+
+    /** Returns the callee as the client names it, which may be a URL with credentials, or the empty string. */
+    String findPeerTag() {
+        return findTag("service.peer.name", "peer.service", "server.address", "net.peer.name", "peer.hostname");
     }
 
     boolean isMessaging() {

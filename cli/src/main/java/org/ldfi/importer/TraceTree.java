@@ -43,6 +43,10 @@ final class TraceTree {
         return first.kind() != Kind.SERVER && second.kind() == Kind.SERVER ? second : first;
     }
 
+    List<TraceSpan> getRoots() {
+        return roots;
+    }
+
     List<TraceSpan> getSpans() {
         return spans;
     }

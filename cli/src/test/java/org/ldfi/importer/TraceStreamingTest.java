@@ -80,6 +80,9 @@ class TraceStreamingTest {
                     TraceSpan.Kind.values()[index % 5],
                     "café",
                     "",
+                    "get",
+                    index,
+                    2L * index,
                     Map.of("key", "v".repeat(index == 0 ? 70_000 : index % 9))));
         }
         Map<String, List<TraceSpan>> expected = spans.stream().collect(groupingBy(TraceSpan::traceId));

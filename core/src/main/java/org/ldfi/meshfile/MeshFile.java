@@ -2,17 +2,32 @@ package org.ldfi.meshfile;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.MeshDocument;
+import org.ldfi.model.ScopeLimit;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Mesh files in YAML or JSON. Invalid input gives an {@code InputException} that names the source and line. */
 public final class MeshFile {
+    /** Starts a file that was imported from traces. */
+    public static final String IMPORT_MARKER = "# Written by 'ldfi mesh import'.";
+
     private static final int LINE_WIDTH = 160;
 
     private MeshFile() {}
+
+    /** Returns what a verdict on {@code text} must state if that was imported from traces. */
+    public static Optional<ScopeLimit> findImportLimit(String text) {
+        return Optional.of(
+                        new ScopeLimit(
+                                "imported-model",
+                                "",
+                                "the real system: this is a model that was imported from traces, and a finding may rest on a value that the mesh file marks 'assumed'"))
+                .filter(limit -> text.contains(IMPORT_MARKER));
+    }
 
     public static Mesh read(Path file) {
         return parseInput(readText(file), file.toString());

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Utf16;
@@ -46,6 +47,16 @@ public final class YamlTreeBuilder {
 
     /** Parses a part of a file that starts on line {@code firstLine}. */
     static YamlNode parse(String text, String sourceName, int firstLine) {
+        return parseWith(text, sourceName, firstLine, YamlTreeBuilder::readDocument);
+    }
+
+    /** Returns every document of {@code text}. An empty one is an empty scalar. */
+    public static List<YamlNode> parseAll(String text, String sourceName) {
+        return parseWith(text, sourceName, 1, YamlTreeBuilder::readDocuments);
+    }
+
+    private static <T> T parseWith(
+            String text, String sourceName, int firstLine, Function<YamlTreeBuilder, T> rootReader) {
         // With a smaller buffer, the library's reader takes quadratic time on a long scalar or comment.
         LoadSettings settings = LoadSettings.builder()
                 .setCodePointLimit(TextFile.MAX_BYTES)
@@ -53,7 +64,7 @@ public final class YamlTreeBuilder {
                 .build();
         StreamReader reader = new StreamReader(settings, text);
         try {
-            return new YamlTreeBuilder(new ParserImpl(settings, reader), sourceName, firstLine).readDocument();
+            return rootReader.apply(new YamlTreeBuilder(new ParserImpl(settings, reader), sourceName, firstLine));
         } catch (MarkedYamlEngineException exception) {
             int line = exception.getProblemMark().map(Mark::getLine).orElse(0) + firstLine;
             String context = exception
@@ -95,6 +106,16 @@ public final class YamlTreeBuilder {
         return lines.stream().anyMatch(line -> line.strip().startsWith("//"))
                 ? "; a comment starts with #, not //"
                 : "";
+    }
+
+    private List<YamlNode> readDocuments() {
+        List<YamlNode> documents = new ArrayList<>();
+        parser.next();
+        while (parser.next().getEventId() == Event.ID.DocumentStart) {
+            documents.add(readNode("a document", 0));
+            parser.next();
+        }
+        return documents;
     }
 
     private YamlNode readDocument() {

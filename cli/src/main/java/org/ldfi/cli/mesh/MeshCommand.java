@@ -5,8 +5,9 @@ import picocli.CommandLine.Command;
 /** The group of {@code ldfi mesh} commands. */
 @Command(
         name = "mesh",
-        description = "Generate a synthetic mesh, or run its services over sockets.",
+        description = "Import or generate a mesh, or run its services over sockets.",
         subcommands = {
+            ImportCommand.class,
             GenerateCommand.class,
             ServeCommand.class,
             WriteServicesCommand.class,

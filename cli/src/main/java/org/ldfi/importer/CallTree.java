@@ -1,0 +1,98 @@
+package org.ldfi.importer;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.importer.TraceSpan.Kind;
+
+/** Finds the handlers and their attempts among the {@linkplain SpanSummaries summaries} of one trace. */
+final class CallTree {
+    /** A span that serves a request or starts a trace, with the attempts of its service below it, by their start. */
+    record Handler(TraceSpan span, List<Attempt> attempts, boolean isRoot) {}
+
+    /**
+     * @param client null if the caller's span is missing
+     * @param callees the spans that served it: none if they are missing, and several for a message or for retries in an untraced proxy
+     */
+    record Attempt(@Nullable TraceSpan client, List<TraceSpan> callees) {
+        /** Returns the span with the times of this attempt. Only that of a client is on the caller's clock. */
+        TraceSpan getSpan() {
+            return client == null ? callees.get(0) : client;
+        }
+    }
+
+    private final TraceTree tree;
+    private final List<Handler> handlers = new ArrayList<>();
+    private final Deque<TraceSpan> pendingHandlers = new ArrayDeque<>();
+
+    private CallTree(TraceTree tree) {
+        this.tree = tree;
+    }
+
+    static List<Handler> findHandlers(List<TraceSpan> spans) {
+        CallTree calls = new CallTree(new TraceTree(spans));
+        for (TraceSpan root : calls.tree.getRoots()) {
+            List<TraceSpan> entries = isClient(root)
+                    ? calls.findAttempts(List.of(root), root.service()).stream()
+                            .flatMap(attempt -> attempt.callees().stream())
+                            .toList()
+                    : List.of(root);
+            for (TraceSpan entry : entries) {
+                // Below a lost span, only a server's span shows where its handler began.
+                if (root.parentId().isEmpty() || isServer(entry)) {
+                    calls.addHandler(entry, root.parentId().isEmpty());
+                } else {
+                    calls.findAttempts(List.of(entry), entry.service())
+                            .forEach(attempt -> calls.pendingHandlers.addAll(attempt.callees()));
+                }
+            }
+        }
+        while (!calls.pendingHandlers.isEmpty()) {
+            calls.addHandler(calls.pendingHandlers.remove(), false);
+        }
+        return calls.handlers;
+    }
+
+    private void addHandler(TraceSpan span, boolean isRoot) {
+        List<Attempt> attempts = findAttempts(tree.getChildren(span), span.service());
+        attempts.sort(Comparator.comparingLong(attempt -> attempt.getSpan().startUs()));
+        attempts.forEach(attempt -> pendingHandlers.addAll(attempt.callees()));
+        handlers.add(new Handler(span, attempts, isRoot));
+    }
+
+    /** A client's span with further ones below it, such as a call with its attempts, is no attempt itself. */
+    private List<Attempt> findAttempts(List<TraceSpan> topSpans, String service) {
+        List<Attempt> attempts = new ArrayList<>();
+        Deque<TraceSpan> pending = new ArrayDeque<>(topSpans);
+        while (!pending.isEmpty()) {
+            TraceSpan span = pending.remove();
+            List<TraceSpan> children = tree.getChildren(span);
+            if (!span.service().equals(service) && !isClient(span)) {
+                attempts.add(new Attempt(null, List.of(span)));
+            } else if (isClient(span)
+                    && children.stream()
+                            .noneMatch(
+                                    child -> isClient(child) && child.service().equals(span.service()))) {
+                List<TraceSpan> callees = new ArrayList<>();
+                for (TraceSpan child : children) {
+                    (isServer(child) || !child.service().equals(span.service()) ? callees : pending).add(child);
+                }
+                attempts.add(new Attempt(span, callees));
+            } else {
+                pending.addAll(children);
+            }
+        }
+        return attempts;
+    }
+
+    private static boolean isClient(TraceSpan span) {
+        return span.kind() == Kind.CLIENT || span.kind() == Kind.PRODUCER;
+    }
+
+    private static boolean isServer(TraceSpan span) {
+        return span.kind() == Kind.SERVER || span.kind() == Kind.CONSUMER;
+    }
+}

@@ -1,0 +1,14 @@
+package org.ldfi.importer;
+
+/** A value of an imported mesh, with the comment that says where it comes from. */
+record SourcedValue(Object value, String source) {
+    static final String ASSUMED = "assumed";
+
+    static SourcedValue ofObserved(Object value) {
+        return new SourcedValue(value, "observed");
+    }
+
+    static SourcedValue ofAssumed(Object value) {
+        return new SourcedValue(value, ASSUMED);
+    }
+}

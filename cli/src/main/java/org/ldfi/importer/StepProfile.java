@@ -1,0 +1,36 @@
+package org.ldfi.importer;
+
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.mesh.Result;
+
+/** What the traces show of one call step of an endpoint. {@link StepInference} fills it. */
+final class StepProfile {
+    final EndpointId callee;
+    final String name;
+    /** The shapes without a failed call that have this step. */
+    final Set<HandlerShape> normalShapes = new HashSet<>();
+
+    final Set<Result> retriedResults = EnumSet.noneOf(Result.class);
+    /** The failures after which {@link #fallback} ran. */
+    final Set<Result> fallbackResults = EnumSet.noneOf(Result.class);
+    /** The failures, after any fallback, that the handler has survived. */
+    final Set<Result> toleratedResults = EnumSet.noneOf(Result.class);
+    /** The failures, after any fallback, that were the only ones of a failed handler. */
+    final Set<Result> fatalResults = EnumSet.noneOf(Result.class);
+
+    @Nullable
+    StepProfile fallback;
+
+    int attemptCount = 1;
+    boolean hasFailedAttempt;
+    /** The awaited calls minus the others. */
+    long awaitedExcess;
+
+    StepProfile(EndpointId callee, String name) {
+        this.callee = callee;
+        this.name = name;
+    }
+}

@@ -1,0 +1,184 @@
+package org.ldfi.importer;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.ldfi.importer.CallTree.Attempt;
+import org.ldfi.importer.CallTree.Handler;
+import org.ldfi.importer.TraceSpan.Kind;
+import org.ldfi.mesh.MeshLimits;
+import org.ldfi.model.InputException;
+
+/** Reduces traces to a {@link TraceProfile} whose size does not grow with their number. A first pass learns names, and a second counts. */
+final class TraceProfiler {
+    private static final int MAX_SHAPE_COUNT = 2_000;
+    private static final int MAX_REQUEST_COUNT = 5_000;
+
+    private final CalleeResolver resolver = new CalleeResolver();
+    private final RequestAttributes attributes = new RequestAttributes();
+    private final Map<EndpointId, EndpointProfile> profilesByEndpoint = new HashMap<>();
+    private final Map<String, Map<String, LongSummaryStatistics>> instanceTimesByService = new HashMap<>();
+    private long traceCount;
+    private long spanCount;
+    private long unnamedCount;
+    private long omittedRequestCount;
+
+    private TraceProfiler() {}
+
+    /**
+     * @param sources files or directories
+     * @throws InputException if one is unreadable or malformed, or none has a span with a service name
+     */
+    static TraceProfile readProfile(List<Path> sources) {
+        TraceProfiler profiler = new TraceProfiler();
+        SpanSummaries summaries = new SpanSummaries();
+        try (TraceGrouper traces = new TraceGrouper(TraceGrouper.DEFAULT_BUFFER_SPAN_COUNT)) {
+            for (Path source : sources) {
+                boolean hasTraces = TraceFiles.readSpans(source, span -> {
+                    profiler.spanCount++;
+                    if (span.hasServiceName()) {
+                        traces.addSpan(summaries.summarizeSpan(span));
+                    } else {
+                        profiler.unnamedCount++;
+                    }
+                });
+                if (!hasTraces) {
+                    throw new InputException(
+                            source + ": expected traces in OTLP, Jaeger or Zipkin JSON, but this is a Compose file");
+                }
+            }
+            traces.forEachTrace(profiler::learnNames);
+            traces.forEachTrace(profiler::addTrace);
+        }
+        if (profiler.profilesByEndpoint.isEmpty()) {
+            throw new InputException(sources.get(0)
+                    + ": no span of a server has a service name; in OpenTelemetry, OTEL_SERVICE_NAME sets it");
+        }
+        return profiler.createProfile();
+    }
+
+    private void learnNames(List<TraceSpan> spans) {
+        List<Handler> handlers = CallTree.findHandlers(spans);
+        handlers.forEach(resolver::addHandler);
+        attributes.addTrace(handlers);
+    }
+
+    private void addTrace(List<TraceSpan> spans) {
+        traceCount++;
+        List<Handler> handlers = CallTree.findHandlers(spans);
+        Map<String, String> request = attributes.selectAttributes(handlers);
+        Set<TraceSpan> calledSpans = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (Handler handler : handlers) {
+            TraceSpan span = handler.span();
+            EndpointProfile profile = getProfile(resolver.getEndpoint(span));
+            List<EndpointId> callees = new ArrayList<>();
+            for (Attempt attempt : handler.attempts()) {
+                callees.add(addAttempt(span, attempt, request));
+                calledSpans.addAll(attempt.callees());
+            }
+            addShape(profile, new HandlerAnalysis(handler, callees, profile).createShape(), request);
+            addInstance(span);
+            if (!calledSpans.contains(span)) {
+                profile.rootCount += handler.isRoot() ? 1 : 0;
+                profile.orphanCount += handler.isRoot() ? 0 : 1;
+                if (profile.requestCounts.size() < MAX_REQUEST_COUNT || profile.requestCounts.containsKey(request)) {
+                    profile.requestCounts.merge(request, 1L, Long::sum);
+                } else {
+                    omittedRequestCount++;
+                }
+            }
+        }
+    }
+
+    /** Returns the callee of {@code attempt}. A broker becomes a handler that calls the consumers, and does not await them. */
+    private EndpointId addAttempt(TraceSpan handler, Attempt attempt, Map<String, String> request) {
+        EndpointId callee = resolver.findCallee(handler, attempt);
+        EndpointProfile profile = getProfile(callee);
+        profile.isCalled = true;
+        TraceSpan span = attempt.getSpan();
+        if (span.kind() == Kind.PRODUCER && !attempt.callees().isEmpty()) {
+            List<HandlerShape.Call> calls = attempt.callees().stream()
+                    .map(resolver::getEndpoint)
+                    .distinct()
+                    .sorted()
+                    .map(consumer -> new HandlerShape.Call(consumer, List.of(), true, 0, false, null))
+                    .toList();
+            calls.forEach(call -> getProfile(call.callee()).isCalled = true);
+            addShape(profile, new HandlerShape(SpanOutcome.OK, calls), request);
+        } else if (attempt.callees().isEmpty()
+                && !HandlerAnalysis.getOutcome(span).isFailure()) {
+            profile.callTimesUs.accept(span.endUs() - span.startUs());
+        }
+        return callee;
+    }
+
+    private static void addShape(EndpointProfile profile, HandlerShape shape, Map<String, String> request) {
+        if (profile.occurrencesByShape.size() >= MAX_SHAPE_COUNT && !profile.occurrencesByShape.containsKey(shape)) {
+            profile.omittedCount++;
+            return;
+        }
+        EndpointProfile.Occurrences occurrences =
+                profile.occurrencesByShape.computeIfAbsent(shape, key -> new EndpointProfile.Occurrences());
+        occurrences.count++;
+        request.forEach((key, value) -> occurrences
+                .valueCountsByAttribute
+                .computeIfAbsent(key, newKey -> new HashMap<>())
+                .merge(value, 1L, Long::sum));
+    }
+
+    private void addInstance(TraceSpan span) {
+        if (!span.instance().isEmpty()) {
+            Map<String, LongSummaryStatistics> timesByInstance =
+                    instanceTimesByService.computeIfAbsent(resolver.getServiceName(span), key -> new HashMap<>());
+            if (timesByInstance.size() < MeshLimits.MAX_REPLICAS || timesByInstance.containsKey(span.instance())) {
+                timesByInstance
+                        .computeIfAbsent(span.instance(), key -> new LongSummaryStatistics())
+                        .accept(span.startUs());
+            }
+        }
+    }
+
+    private EndpointProfile getProfile(EndpointId endpoint) {
+        return profilesByEndpoint.computeIfAbsent(endpoint, key -> new EndpointProfile());
+    }
+
+    private TraceProfile createProfile() {
+        List<String> omissions = new ArrayList<>(resolver.listOmissions());
+        if (unnamedCount > 0) {
+            omissions.add(unnamedCount + " of " + spanCount + " spans have no service name");
+        }
+        if (omittedRequestCount > 0) {
+            omissions.add("the attributes of " + omittedRequestCount + " requests are left out, since a flow has over "
+                    + MAX_REQUEST_COUNT + " combinations");
+        }
+        TreeMap<EndpointId, EndpointProfile> endpoints = new TreeMap<>(profilesByEndpoint);
+        endpoints.forEach((endpoint, profile) -> {
+            if (profile.omittedCount > 0) {
+                omissions.add(endpoint + ": " + profile.omittedCount + " invocations are left out, since it makes over "
+                        + MAX_SHAPE_COUNT + " different sequences of calls");
+            }
+        });
+        Map<String, Integer> replicaCounts = new TreeMap<>();
+        instanceTimesByService.forEach(
+                (service, times) -> replicaCounts.put(service, countConcurrentInstances(times.values())));
+        return new TraceProfile(endpoints, replicaCounts, traceCount, spanCount, omissions);
+    }
+
+    /** An instance that replaces another, as in a rollout, is no further replica. */
+    private static int countConcurrentInstances(Collection<LongSummaryStatistics> timesUs) {
+        return (int) timesUs.stream()
+                .mapToLong(first -> timesUs.stream()
+                        .filter(other -> other.getMin() <= first.getMin() && first.getMin() <= other.getMax())
+                        .count())
+                .max()
+                .orElse(1);
+    }
+}

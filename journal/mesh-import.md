@@ -1,0 +1,23 @@
+# Importing a mesh from traces
+
+**Problem.** The complete search needs a mesh, and the only way to get one was to write it by hand.
+
+**Decision.** Two passes over the spans, grouped by trace in a temporary file. The first learns which endpoint each kind of client span reaches, since a refused or lost attempt has no server span.
+The second reduces each handler to a *shape*: its calls, their failures and their overlaps, without times. All inference reads the distinct shapes, so its cost does not depend on the number of traces.
+
+Only the chosen options were built, so the others have no numbers.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| Provenance | A comment beside each value | New keys would need a new version of the format. But a finding cannot name its assumptions yet; the verdict only says that there are some. |
+| A failure that was survived once | Only that kind of failure is tolerated | All kinds would hide a fallback that misses timeouts. |
+| Parallel calls that each failed harmlessly | A quorum, if all branches are like that | Independent optional calls would pass the loss of all copies of a log. |
+| Endpoints without a route | The first segment of the path | Merging many siblings still copies the names of a few users. |
+| An unknown timeout | 10 minutes | The longest success would make an unseen retry on timeouts work. |
+
+**Measured.** A million OTLP spans (395 MB) took 11.9 s with a heap of 700 MB, in one run on 3 cores that other work shared. Parsing and both passes use one thread.
+`MeshImportTest` gets exactly the failing sets of a nine-service mesh, up to size 2, from 800 runs with up to three random faults.
+
+**Wrong guess.** That a client's peer names another service. In Zipkin's SmartThings trace, each Cassandra cluster has the name of its owner, which made queries calls of a service to itself.
+
+**Open.** Branches that depend on data, not on an attribute, all run in the mesh. A sequence inside one parallel branch becomes further branches.
