@@ -15,6 +15,8 @@ Only the chosen options were built, so the others have no numbers.
 | Endpoints without a route | The first segment of the path | Merging many siblings still copies the names of a few users. |
 | An unknown timeout | 10 minutes | The longest success would make an unseen retry on timeouts work. |
 
+**The check** interprets the steps of one endpoint with each shape's results. The emulator was not used: it cannot refuse a single attempt, and a whole trace with lost spans has no fault set.
+
 **Measured.** A million OTLP spans (395 MB) took 11.9 s with a heap of 700 MB, in one run on 3 cores that other work shared. Parsing and both passes use one thread.
 `MeshImportTest` gets exactly the failing sets of a nine-service mesh, up to size 2, from 800 runs with up to three random faults.
 

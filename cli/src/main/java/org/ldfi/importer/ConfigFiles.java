@@ -57,6 +57,6 @@ final class ConfigFiles {
     }
 
     static SourcedValue createValue(Object value, YamlNode origin) {
-        return new SourcedValue(value, "configured in " + formatLocation(origin));
+        return new SourcedValue(value, SourcedValue.CONFIGURED_PREFIX + formatLocation(origin));
     }
 }

@@ -32,7 +32,7 @@ final class MeshConfiguration {
     }
 
     @SuppressWarnings("unchecked")
-    private static Map<String, Map<String, Object>> getChildren(Map<String, Object> parent, String key) {
+    static Map<String, Map<String, Object>> getChildren(Map<String, Object> parent, String key) {
         return (Map<String, Map<String, Object>>) Objects.requireNonNull(parent.get(key));
     }
 }

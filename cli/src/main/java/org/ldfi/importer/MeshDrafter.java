@@ -19,6 +19,9 @@ import org.ldfi.model.InputException;
 
 /** Turns a {@link TraceProfile} into maps and lists in the format of a mesh file, whose values are {@link SourcedValue}s. */
 final class MeshDrafter {
+    /** Ends the name of the copy of an endpoint that has no steps. */
+    static final String NESTED_SUFFIX = "--nested";
+
     private final TraceProfile traces;
     private final Collection<String> omissions;
     private final Map<String, Map<String, Object>> endpointsByService = new TreeMap<>();
@@ -33,11 +36,10 @@ final class MeshDrafter {
     }
 
     /** Adds what the mesh cannot express to {@code omissions}. */
-    static Map<String, Object> draftMesh(TraceProfile traces, Collection<String> omissions) {
+    static Map<String, Object> buildMesh(TraceProfile traces, Collection<String> omissions) {
         MeshDrafter drafter = new MeshDrafter(traces, omissions);
         Map<String, Object> flows = new LinkedHashMap<>();
-        drafter.findEntries()
-                .forEach(entry -> flows.put(entry.service() + "_" + entry.name(), drafter.draftFlow(entry)));
+        findEntries(traces).forEach(entry -> flows.put(entry.service() + "_" + entry.name(), drafter.buildFlow(entry)));
         Map<String, Object> services = new LinkedHashMap<>();
         drafter.endpointsByService.forEach((name, endpoints) -> {
             Integer replicaCount = traces.replicaCounts().get(name);
@@ -65,7 +67,7 @@ final class MeshDrafter {
     }
 
     /** An orphan is an entry only if nothing calls its endpoint. An endpoint without calls, such as a health check, is none. */
-    private List<EndpointId> findEntries() {
+    static List<EndpointId> findEntries(TraceProfile traces) {
         List<EndpointId> entries = new ArrayList<>();
         traces.endpoints().forEach((endpoint, profile) -> {
             if (!profile.callsByCallee.isEmpty()
@@ -80,8 +82,8 @@ final class MeshDrafter {
         return entries;
     }
 
-    private Map<String, Object> draftFlow(EndpointId entry) {
-        Set<String> attributes = draftEndpoint(entry);
+    private Map<String, Object> buildFlow(EndpointId entry) {
+        Set<String> attributes = buildEndpoint(entry);
         Map<String, Object> call = new LinkedHashMap<>();
         call.put("call", entry.toString());
         call.put("timeout_ms", ofAssumed(StepDrafter.UNKNOWN_TIMEOUT_MS));
@@ -100,7 +102,7 @@ final class MeshDrafter {
     }
 
     /** Returns the attributes that {@code endpoint} and its callees test. */
-    private Set<String> draftEndpoint(EndpointId endpoint) {
+    private Set<String> buildEndpoint(EndpointId endpoint) {
         Set<String> attributes = attributesByEndpoint.get(endpoint);
         if (attributes != null) {
             return attributes;
@@ -110,9 +112,9 @@ final class MeshDrafter {
         callPath.add(endpoint);
         StepDrafter steps = new StepDrafter(
                 profile,
-                callee -> draftCallee(endpoint, callee, testedAttributes),
+                callee -> buildCallee(endpoint, callee, testedAttributes),
                 omission -> omissions.add(endpoint + ": " + omission));
-        addEndpoint(endpoint, profile, steps.draftSteps());
+        addEndpoint(endpoint, profile, steps.buildSteps());
         callPath.remove(endpoint);
         if (profile.hasLoop) {
             omissions.add(endpoint + ": a loop is cut to " + HandlerAnalysis.MAX_REPEAT_COUNT + " calls");
@@ -123,12 +125,12 @@ final class MeshDrafter {
     }
 
     /** A mesh has no cycles, so the call that closes one goes to a copy of its callee without steps. */
-    private EndpointId draftCallee(EndpointId caller, EndpointId callee, Set<String> testedAttributes) {
+    private EndpointId buildCallee(EndpointId caller, EndpointId callee, Set<String> testedAttributes) {
         if (!callPath.contains(callee) && callPath.size() < MeshLimits.MAX_CALL_DEPTH) {
-            testedAttributes.addAll(draftEndpoint(callee));
+            testedAttributes.addAll(buildEndpoint(callee));
             return callee;
         }
-        EndpointId copy = new EndpointId(callee.service(), callee.name() + "--nested");
+        EndpointId copy = new EndpointId(callee.service(), callee.name() + NESTED_SUFFIX);
         omissions.add(caller + ": its call of " + callee + " closes a cycle or is nested too deeply, so it goes to "
                 + copy + ", which has no steps");
         addEndpoint(copy, getProfile(callee), List.of());

@@ -47,7 +47,7 @@ public final class MeshImporter {
         List<YamlNode> documents = ConfigFiles.readDocuments(configSources);
         TraceProfile traces = TraceProfiler.readProfile(traceSources);
         Set<String> omissions = new TreeSet<>(traces.omissions());
-        Map<String, Object> mesh = MeshDrafter.draftMesh(traces, omissions);
+        Map<String, Object> mesh = MeshDrafter.buildMesh(traces, omissions);
         MeshConfiguration.applyDocuments(mesh, documents, omissions);
         if (overrides != null) {
             MeshOverrides.applyOverrides(mesh, overrides);

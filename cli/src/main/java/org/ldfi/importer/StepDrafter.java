@@ -47,7 +47,7 @@ final class StepDrafter {
         return testedAttributes;
     }
 
-    List<Object> draftSteps() {
+    List<Object> buildSteps() {
         List<List<StepProfile>> stages = inference.listStages();
         for (Set<StepProfile> set : inference.getFatalSets()) {
             if (set.stream().allMatch(StepDrafter::isOptional)
@@ -57,11 +57,11 @@ final class StepDrafter {
                         + " failed together, which needs a rule");
             }
         }
-        return new ArrayList<>(stages.stream().map(this::draftStage).toList());
+        return new ArrayList<>(stages.stream().map(this::buildStage).toList());
     }
 
     /** Optional calls in parallel may be a quorum. It is assumed if the stage has no other calls, and observed if they were fatal together. */
-    private Object draftStage(List<StepProfile> stage) {
+    private Object buildStage(List<StepProfile> stage) {
         List<StepProfile> optionalSteps =
                 stage.stream().filter(StepDrafter::isOptional).toList();
         boolean wasFatal = inference.getFatalSets().stream().anyMatch(optionalSteps::containsAll);
@@ -70,10 +70,10 @@ final class StepDrafter {
         List<Object> branches = new ArrayList<>();
         stage.stream()
                 .filter(step -> !isQuorum || !isOptional(step))
-                .forEach(step -> branches.add(draftStep(step, true)));
+                .forEach(step -> branches.add(buildStep(step, true)));
         if (isQuorum) {
             Map<String, Object> quorum = createParallel(
-                    optionalSteps.stream().map(step -> draftStep(step, false)).toList());
+                    optionalSteps.stream().map(step -> buildStep(step, false)).toList());
             quorum.put("name", "quorum." + optionalSteps.get(0).name);
             quorum.put("min_success", wasFatal ? ofObserved(minSuccessCount) : ofAssumed(minSuccessCount));
             branches.add(quorum);
@@ -95,8 +95,8 @@ final class StepDrafter {
                 .toList();
     }
 
-    private Map<String, Object> draftStep(StepProfile step, boolean hasResultMap) {
-        Map<String, Object> keys = draftCall(step);
+    private Map<String, Object> buildStep(StepProfile step, boolean hasResultMap) {
+        Map<String, Object> keys = buildCall(step);
         findCondition(step).ifPresent(condition -> keys.put("when", ofObserved(condition)));
         if (step.toleratedResults.stream().anyMatch(step.fatalResults::contains)) {
             omissions.accept(
@@ -117,7 +117,7 @@ final class StepDrafter {
         return keys;
     }
 
-    private Map<String, Object> draftCall(StepProfile step) {
+    private Map<String, Object> buildCall(StepProfile step) {
         CallProfile call = profile.callsByCallee.getOrDefault(step.callee, new CallProfile());
         Map<String, Object> keys = new LinkedHashMap<>();
         String target = calleeMapper.apply(step.callee).toString();
@@ -143,7 +143,7 @@ final class StepDrafter {
         }
         if (step.fallback != null) {
             keys.put("fallback_on", ofObserved(listLabels(step.fallbackResults)));
-            keys.put("fallback", draftCall(step.fallback));
+            keys.put("fallback", buildCall(step.fallback));
         }
         return keys;
     }

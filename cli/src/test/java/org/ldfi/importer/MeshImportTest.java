@@ -186,6 +186,45 @@ class MeshImportTest {
                 .doesNotContain("crash:stock.0", "crash:stock.0 crash:stock.1");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            bank.pay, attempts: 2          | bank.pay, attempts: 1          | the mesh retries bank.pay after
+            bank.pay, attempts: 2          | bank.pay, attempts: 3          | the traces retry bank.pay after
+            , fallback: {call: store.get,  | , fallback_on: [error], fallback: {call: store.get, | after cache.get unavailable, it fails in the traces
+            stock.count, timeout_ms: 40    | store.get, name: recount       | the traces call store.get without any failure
+            {call: mail.send,              | {increment: mails,             | the mesh has the step mail.send
+            {unavailable: degraded}        | {timeout: degraded}            | after offers.list timeout, it succeeds in the traces
+            min_success: 1                 | min_success: 2                 | after log-a.add unavailable, it fails in the traces
+            """)
+    void theCheckPassesOnTheImportedTracesAndNamesAChange(String text, String changedText, String expectedDifference)
+            throws Exception {
+        Path traces = exportShop(3);
+        importMesh(traces).assertExitCode(ExitCode.OK);
+        runLdfi("mesh", "check", getMeshFile(), "--traces", traces).assertExitCode(ExitCode.OK);
+
+        TraceExporter.exportRuns(MeshFile.parse(SHOP_MESH.replace(text, changedText), "changed"), 800, 3, traces);
+
+        assertThat(runLdfi("mesh", "check", getMeshFile(), "--traces", traces)
+                        .assertExitCode(ExitCode.FINDINGS)
+                        .out())
+                .contains("shop.buy: " + expectedDifference);
+    }
+
+    @Test
+    void theCheckListsAnUnexercisedFallbackAndAChangedConfiguration() throws Exception {
+        Path original = Files.writeString(directory.resolve("original.yaml"), SHOP_MESH);
+        Path config = Files.writeString(
+                directory.resolve("bank.yaml"), "{kind: Deployment, metadata: {name: bank}, spec: {replicas: 1}}");
+
+        assertThat(runLdfi("mesh", "check", original, "--traces", exportShop(0), "--config", config)
+                        .assertExitCode(ExitCode.FINDINGS)
+                        .out())
+                .contains(
+                        "shop.buy: store.get",
+                        "bank: 'replicas' is 2 in the mesh, and 1 as configured in bank.yaml:1",
+                        "1 difference in");
+    }
+
     @Test
     void aMalformedFileIsNamedWithItsLine() throws IOException {
         importMesh(Files.writeString(directory.resolve("spans.json"), "[\n{\"traceId\": ]"))

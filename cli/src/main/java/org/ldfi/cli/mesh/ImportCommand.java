@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.ExitCode;
@@ -15,24 +14,15 @@ import org.ldfi.meshfile.MeshFile;
 import org.ldfi.model.InputException;
 import org.ldfi.report.text.Formats;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "import", description = "Build a mesh file from recorded traces and configuration.")
 final class ImportCommand extends Subcommand {
     private static final int MAX_PRINTED_OMISSION_COUNT = 10;
 
-    @Option(
-            names = "--traces",
-            required = true,
-            paramLabel = "PATH",
-            description = "A file or directory of traces in OTLP, Jaeger or Zipkin JSON. Repeatable.")
-    private List<Path> traceSources;
-
-    @Option(
-            names = "--config",
-            paramLabel = "PATH",
-            description = "A file or directory of Kubernetes and Istio resources. Repeatable.")
-    private List<Path> configSources = new ArrayList<>();
+    @Mixin
+    private ImportSourceOptions sources;
 
     @Option(names = "--overrides", paramLabel = "FILE", description = "Your corrections of the imported values.")
     private @Nullable Path overridesFile;
@@ -51,7 +41,8 @@ final class ImportCommand extends Subcommand {
                     outputFile
                             + ": the file exists, and is no import or has been edited; move your changes to an --overrides file and delete it, or choose another --output");
         }
-        MeshImporter.Result result = MeshImporter.importMesh(traceSources, configSources, overridesFile);
+        MeshImporter.Result result =
+                MeshImporter.importMesh(sources.traceSources, sources.configSources, overridesFile);
         try {
             SyncedFiles.writeFile(
                     outputFile.toAbsolutePath(),

@@ -1,0 +1,97 @@
+package org.ldfi.importer;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.ldfi.mesh.Action;
+import org.ldfi.mesh.Mesh;
+import org.ldfi.meshfile.YamlNode;
+import org.ldfi.model.InputException;
+
+/** Compares a mesh with traces and configuration. */
+public final class MeshChecker {
+    /**
+     * @param differences each starts with its service or endpoint
+     * @param untracedEndpoints the endpoints with steps that no trace has, which are not checked
+     */
+    public record Result(
+            List<String> differences,
+            List<String> unexercisedFallbacks,
+            List<String> untracedEndpoints,
+            long traceCount) {}
+
+    private final List<String> differences = new ArrayList<>();
+
+    private MeshChecker() {}
+
+    /** @throws InputException if a file is unreadable or malformed */
+    public static Result checkMesh(Mesh mesh, List<Path> traceSources, List<Path> configSources) {
+        List<YamlNode> documents = ConfigFiles.readDocuments(configSources);
+        TraceProfile traces = TraceProfiler.readProfile(traceSources);
+        Map<String, Object> draft = MeshDrafter.buildMesh(traces, new HashSet<>());
+        MeshConfiguration.applyDocuments(draft, documents, new HashSet<>());
+        Map<String, Map<String, Object>> draftedServices = MeshConfiguration.getChildren(draft, "services");
+        MeshChecker checker = new MeshChecker();
+        List<String> fallbacks = new ArrayList<>();
+        List<String> untracedEndpoints = new ArrayList<>();
+        Set<EndpointId> knownEndpoints = new HashSet<>();
+        for (Mesh.Service service : mesh.services()) {
+            Map<String, Object> draftedService =
+                    draftedServices.getOrDefault(service.name(), Map.of("endpoints", Map.of()));
+            checker.compareValue(service.name(), draftedService, "replicas", service.replicas());
+            for (Mesh.Endpoint endpoint : service.endpoints()) {
+                EndpointId id = new EndpointId(service.name(), endpoint.name());
+                knownEndpoints.add(id);
+                EndpointProfile profile = traces.endpoints().getOrDefault(id, new EndpointProfile());
+                if (profile.occurrencesByShape.isEmpty() && !endpoint.steps().isEmpty()) {
+                    untracedEndpoints.add(id.toString());
+                }
+                EndpointReplay replay = new EndpointReplay(endpoint, profile);
+                checker.checkEndpoint(
+                        id,
+                        endpoint,
+                        replay,
+                        MeshConfiguration.getChildren(draftedService, "endpoints")
+                                .getOrDefault(id.name(), Map.of()));
+                replay.listUnexercisedFallbacks().forEach(name -> fallbacks.add(id + ": " + name));
+            }
+        }
+        MeshDrafter.findEntries(traces).stream()
+                .filter(entry -> !knownEndpoints.contains(entry))
+                .forEach(entry ->
+                        checker.differences.add(entry + ": traces start here, and the mesh has no such endpoint"));
+        return new Result(checker.differences, fallbacks, untracedEndpoints, traces.traceCount());
+    }
+
+    private void checkEndpoint(
+            EndpointId id, Mesh.Endpoint endpoint, EndpointReplay replay, Map<String, Object> draftedEndpoint) {
+        Map<String, Map<String, Object>> draftedSteps = new LinkedHashMap<>();
+        MeshOverrides.collectSteps(draftedEndpoint.getOrDefault("steps", List.of()), draftedSteps);
+        endpoint.steps()
+                .forEach(root -> root.visitSteps(step -> {
+                    if (step.action() instanceof Action.Call call) {
+                        Map<String, Object> draftedStep = draftedSteps.getOrDefault(step.name(), Map.of());
+                        compareValue(id + ": " + step.name(), draftedStep, "attempts", call.attempts());
+                        compareValue(id + ": " + step.name(), draftedStep, "timeout_ms", call.timeoutMs());
+                    }
+                }));
+        replay.listDifferences(
+                        step -> draftedSteps.getOrDefault(step.name(), Map.of()).get("attempts")
+                                        instanceof SourcedValue attempts
+                                && attempts.isConfigured())
+                .forEach(difference -> differences.add(id + ": " + difference));
+    }
+
+    private void compareValue(String subject, Map<String, Object> draftedKeys, String key, int meshValue) {
+        if (draftedKeys.get(key) instanceof SourcedValue sourced
+                && sourced.isConfigured()
+                && !sourced.value().toString().equals(Integer.toString(meshValue))) {
+            differences.add(subject + ": '" + key + "' is " + meshValue + " in the mesh, and " + sourced.value()
+                    + " as " + sourced.source());
+        }
+    }
+}
