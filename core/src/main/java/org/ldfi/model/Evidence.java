@@ -79,6 +79,11 @@ public record Evidence(
                 promises);
     }
 
+    public Evidence withSpans(List<Span> newSpans) {
+        return new Evidence(
+                passed, reason, version, structured, attributesTraced, newSpans, nondeterminism, notes, promises);
+    }
+
     public Evidence withPromises(Promises newPromises) {
         return new Evidence(
                 passed, reason, version, structured, attributesTraced, spans, nondeterminism, notes, newPromises);

@@ -21,6 +21,10 @@ public record Span(
         SpanKind kind) {
     public static final long NO_PARENT = Long.MIN_VALUE;
 
+    public Span withStage(int newStage) {
+        return new Span(id, parent, name, startMs, endMs, result, childCount, newStage, group, kind);
+    }
+
     /** Returns this span with other links to its tree. */
     public Span withPosition(long newId, long newParent, int newChildCount) {
         return new Span(newId, newParent, name, startMs, endMs, result, newChildCount, stage, group, kind);

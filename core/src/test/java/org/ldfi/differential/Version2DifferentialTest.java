@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.lineage.InjectionPoints;
@@ -109,6 +110,35 @@ class Version2DifferentialTest {
                             .judgement());
         }
         assertThat(prunedCount).isGreaterThan(CASE_COUNT / 10);
+    }
+
+    @Test
+    void criticalServicesNeedNoFallBackWithoutServiceWideFaults() {
+        List<DifferentialCase.Summary> summaries = LongStream.range(0, 2L * CASE_COUNT)
+                .parallel()
+                .boxed()
+                .flatMap(seed -> {
+                    Mesh mesh = Version2MeshGenerator.generateMesh(seed);
+                    if (mesh.listCriticalServices().isEmpty()
+                            || mesh.hasBulkhead()
+                            || mesh.expectation().maxLatencyMs() != null
+                            || !mesh.expectation().maxAttempts().isEmpty()) {
+                        return Stream.empty();
+                    }
+                    SearchOptions options = new OptionsBuilder(mesh.requests(), 2)
+                            .setSeeds(mesh.getDefaultSeeds())
+                            .setAuditCount(20)
+                            .setPacking(SearchOptions.Packing.values()[(int) (seed % 3)])
+                            .build();
+                    return Stream.of(new DifferentialCase(seed, mesh, options, Opacity.TRANSPARENT)
+                            .checkAndDescribe(DifferentialCase::checkCase));
+                })
+                .toList();
+
+        assertThat(summaries)
+                .hasSizeGreaterThan(CASE_COUNT / 20)
+                .anyMatch(summary -> summary.failingSetCount() > 0)
+                .noneMatch(DifferentialCase.Summary::fellBack);
     }
 
     private static DifferentialCase generateCase(long seed) {
