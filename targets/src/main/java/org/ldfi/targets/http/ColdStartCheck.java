@@ -152,7 +152,9 @@ final class ColdStartCheck {
             return true;
         }
         Set<Path> hiddenPaths = paths.stream().filter(files::isNew).collect(Collectors.toCollection(TreeSet::new));
-        if (!passesWithoutFaults(trial, lease, hiddenPaths) && !passesWithoutFaults(trial, lease, hiddenPaths)) {
+        boolean hasPassed = passesWithoutFaults(trial, lease, hiddenPaths);
+        // A stray timeout must not end the cold starts, so a failure is repeated.
+        if (!hasPassed && !passesWithoutFaults(trial, lease, hiddenPaths)) {
             unavailableReason = "a request without faults fails in the overlay that hides them";
             return false;
         }

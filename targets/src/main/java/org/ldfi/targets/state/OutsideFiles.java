@@ -3,8 +3,8 @@ package org.ldfi.targets.state;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -16,7 +16,7 @@ import org.ldfi.targets.external.Descriptors;
  */
 public final class OutsideFiles {
     private final Supplier<Collection<Path>> pathSupplier;
-    private final SortedSet<Path> writtenPaths = new TreeSet<>();
+    private final NavigableSet<Path> writtenPaths = new TreeSet<>();
     private final Set<Path> requiredPaths = new TreeSet<>();
     private List<Path> watchedPaths = List.of();
     /** The files when the first start was complete; until then, those before it. */
@@ -70,12 +70,12 @@ public final class OutsideFiles {
     }
 
     /** Scans the watched paths, and returns all that has been written and that the system does not require. A new directory stands for its files. */
-    public synchronized SortedSet<Path> findStatePaths() {
+    public synchronized NavigableSet<Path> findStatePaths() {
         pollStartFiles();
         Set<Path> files = FileScan.scanPaths(watchedPaths).findChangedFiles(firstScan);
         files.removeAll(startFiles.versionsByFile().keySet());
         addWrittenFiles(files);
-        SortedSet<Path> paths = new TreeSet<>(writtenPaths);
+        NavigableSet<Path> paths = new TreeSet<>(writtenPaths);
         paths.removeAll(requiredPaths);
         return paths;
     }
