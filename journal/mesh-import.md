@@ -17,7 +17,14 @@ Only the chosen options were built, so the others have no numbers.
 
 **The check** interprets the steps of one endpoint with each shape's results. The emulator was not used: it cannot refuse a single attempt, and a whole trace with lost spans has no fault set.
 
-**Measured.** A million OTLP spans (395 MB) took 11.9 s with a heap of 700 MB, in one run on 3 cores that other work shared. A second run, beside a compilation, took 18.3 s. Parsing and both passes use one thread.
+**Measured** on OTLP files of 395 MB for a million spans, on 3 cores that other work shared. Parsing and both passes use one thread.
+
+| spans | JVM options | time | peak memory |
+| --- | --- | --- | --- |
+| 1 million | none | 17.0 s, 14.7 s | 5,042 MB, 4,395 MB |
+| 1 million | the launcher's: `-XX:+UseParallelGC -Xmn256m` | 10.9 s, 11.0 s | 371 MB, 369 MB |
+| 10 million, from a pipe | the launcher's | 124 s | 536 MB |
+
 `MeshImportTest` gets exactly the failing sets of a nine-service mesh, up to size 2, from 800 runs with up to three random faults.
 From 300 runs of playback.yaml (1.3 million spans), the mesh has a counterpart of each of the original's 3 failing sets of size 1, and 1,324 further sets for one request. So few runs
 show few of its 680 calls failing, and the rest are assumed to have no retry. Size 2 was not compared.

@@ -70,8 +70,8 @@ final class HandlerAnalysis {
             if (chain.failures.size() == 1) {
                 call.backoffTimesUs.accept(Math.max(0, span.startUs() - chain.endUs));
             }
-            call.hasFailover |= chain.instance.isEmpty() || instance.isEmpty()
-                    ? chain.failures.contains(Result.UNAVAILABLE) && result == Result.OK
+            call.hasFailover |= (chain.instance.isEmpty() || instance.isEmpty())
+                    ? (chain.failures.contains(Result.UNAVAILABLE) && result == Result.OK)
                     : !instance.equals(chain.instance);
         }
         chain.endUs = endUs;

@@ -129,7 +129,7 @@ final class StepDrafter {
         keys.put(
                 "timeout_ms",
                 call.timeoutTimesUs.getMax() > Math.max(0, call.successTimesUs.getMax())
-                        ? ofObserved(toMillis(call.timeoutTimesUs.getMax()))
+                        ? ofObserved(toMillis((double) call.timeoutTimesUs.getMax()))
                         : ofAssumed(UNKNOWN_TIMEOUT_MS));
         keys.put(
                 "attempts",

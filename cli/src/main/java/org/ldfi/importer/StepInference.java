@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +83,7 @@ final class StepInference {
         Map<EndpointId, Integer> indexesByCallee = new HashMap<>();
         // For each step without its fallbacks, the last step that ran in its place, and that step's call.
         Map<StepProfile, StepProfile> lastSteps = new LinkedHashMap<>();
-        Map<StepProfile, Call> callsByStep = new IdentityHashMap<>();
+        Map<StepProfile, Call> callsByStep = new HashMap<>();
         List<Call> calls = shape.calls().stream()
                 .sorted(Comparator.comparingInt(Call::stage).thenComparing(call -> call.failedPredecessor() != null))
                 .toList();

@@ -3,6 +3,7 @@ package org.ldfi.importer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -43,7 +44,8 @@ final class TraceFiles {
     /** Passes each span of a file or directory to {@code consumer}. Returns false if {@code source} is a Compose file. */
     static boolean readSpans(Path source, Consumer<TraceSpan> consumer) {
         for (Path path : listFiles(source)) {
-            try (InputStream file = Files.newInputStream(path);
+            // The stream of Files.newInputStream seeks, which a pipe does not allow.
+            try (InputStream file = new FileInputStream(path.toFile());
                     InputStream input = decompressStream(file)) {
                 if (!TraceParser.readSpans(input, path.toString(), consumer)) {
                     if (path.equals(source)) {

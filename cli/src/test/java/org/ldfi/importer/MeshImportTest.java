@@ -226,6 +226,19 @@ class MeshImportTest {
     }
 
     @Test
+    void tracesMayComeFromAPipe() throws Exception {
+        Path pipe = directory.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        Process writer = new ProcessBuilder("cp", exportShop(0).toString(), pipe.toString()).start();
+        try {
+            assertThat(importMesh(pipe).assertExitCode(ExitCode.OK).out()).contains("from 40 traces");
+        } finally {
+            writer.destroyForcibly();
+        }
+    }
+
+    @Test
     void aMalformedFileIsNamedWithItsLine() throws IOException {
         importMesh(Files.writeString(directory.resolve("spans.json"), "[\n{\"traceId\": ]"))
                 .assertRefused("spans.json:2: malformed JSON");
