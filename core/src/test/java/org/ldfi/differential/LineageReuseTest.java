@@ -46,7 +46,9 @@ class LineageReuseTest {
     @Test
     void unchangedTargetRunsOnlyItsFirstRoundAndItsAudit() {
         Target target = new Emulator(EXAMPLE, MeshDigests.computeDigests(EXAMPLE))::run;
-        Search cold = runSearch(createOptions(EXAMPLE).setAuditCount(10).build(), target, 1);
+        // The first round fills the workers with guesses, since the digests are not known yet.
+        Search cold = runSearch(
+                createOptions(EXAMPLE).setWorkerCount(8).setAuditCount(10).build(), target, 1);
 
         Search warm = runSearch(BaselineCampaigns.createWarmOptions(cold), target, 1);
         Search nextWarm = runSearch(BaselineCampaigns.createWarmOptions(warm), target, 1);

@@ -444,8 +444,6 @@ public final class GuardedStrategy implements Strategy {
         listingsBySize.forEach((size, listing) -> listing.sampleExperiments(options, context.getWorkerShare())
                 .forEach(experiment ->
                         runs.addSpareRun(new Run(experiment, Purpose.CANDIDATE, options.maxFaults() + 1))));
-        // Confirmations may have opened while the round was planned.
-        runs.limitMaxCount(planner.countWaveRuns(runs.getAwaitedCount()));
         planner.recordWave(requiredCount, runs.fillWave());
         if (candidateCount > 0 && runs.getCount() == 0 && !store.hasUnpublishedResult()) {
             fallBack("a fault set that has run cannot be derived from its own evidence");

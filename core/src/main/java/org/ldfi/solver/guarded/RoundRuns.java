@@ -33,11 +33,6 @@ final class RoundRuns {
         this.maxCount = maxCount;
     }
 
-    /** Lowers the limit of a round that has one. */
-    void limitMaxCount(int newMaxCount) {
-        maxCount = maxCount == Integer.MAX_VALUE ? maxCount : Math.min(maxCount, newMaxCount);
-    }
-
     /** Requests {@code run} whether or not the wave has room. */
     void requestRun(Run run) {
         if (context.getJudgement(run.experiment()) == null && awaitedRuns.add(run.experiment())) {
