@@ -37,7 +37,7 @@ import org.ldfi.targets.http.proxy.Run;
 import org.ldfi.targets.http.proxy.RunPlan;
 import org.ldfi.targets.http.proxy.RunRegistry;
 import org.ldfi.targets.http.proxy.TrafficProfile;
-import org.ldfi.targets.time.TimeSource;
+import org.ldfi.targets.time.SystemTime;
 
 /** Measures the latency that the HTTP proxy adds, against direct calls to the same loopback server, alternately. */
 public final class ProxyBenchmark {
@@ -90,7 +90,7 @@ public final class ProxyBenchmark {
     private ProxyBenchmark() {}
 
     public static void main(String[] arguments) throws IOException {
-        RunRegistry registry = new RunRegistry(TimeSource.SYSTEM);
+        RunRegistry registry = new RunRegistry(SystemTime.INSTANCE);
         ExecutorService executor = Executors.newCachedThreadPool();
         Server grpcServer = startGrpcServer();
         try (ServerSocket server = new ServerSocket(0, 128, InetAddress.getLoopbackAddress());

@@ -29,6 +29,7 @@ import org.ldfi.report.text.Formats;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
+import org.ldfi.targets.time.SystemTime;
 import org.ldfi.targets.time.TimeSource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -88,13 +89,13 @@ final class RunCommand extends Subcommand {
     /** The baseline of real services precedes the campaign's progress line, and takes at least one window for late work. */
     private TimeSource.Timer startBaselineProgress() {
         getErr().println("Starting the services, and sending several requests without faults.");
-        long startNanos = TimeSource.SYSTEM.getNanos();
-        return TimeSource.SYSTEM.startTimer(
+        long startNanos = SystemTime.INSTANCE.getNanos();
+        return SystemTime.INSTANCE.startTimer(
                 "baseline-progress",
                 BASELINE_PROGRESS_INTERVAL,
                 () -> getErr().println("["
                         + Formats.formatDuration((double)
-                                TimeSource.SYSTEM.measureTimeSince(startNanos).toMillis())
+                                SystemTime.INSTANCE.measureTimeSince(startNanos).toMillis())
                         + "] running the baseline, and awaiting its late work (late_window_ms)"));
     }
 

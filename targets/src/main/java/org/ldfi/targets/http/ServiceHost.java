@@ -7,6 +7,7 @@ import org.ldfi.targets.http.proxy.Proxies;
 import org.ldfi.targets.http.proxy.ProxyServer;
 import org.ldfi.targets.http.proxy.RunRegistry;
 import org.ldfi.targets.state.OutsideFiles;
+import org.ldfi.targets.time.SystemTime;
 import org.ldfi.targets.time.TimeSource;
 
 /** Supplies the time, the network and the processes on which services are judged. Tests replace it with a simulation. */
@@ -32,7 +33,7 @@ interface ServiceHost {
 
         @Override
         public TimeSource getTime() {
-            return TimeSource.SYSTEM;
+            return SystemTime.INSTANCE;
         }
 
         @Override

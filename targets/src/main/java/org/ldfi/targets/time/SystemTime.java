@@ -7,7 +7,9 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** The time of this JVM. Each timer has a thread of its own, so that none delays another. */
-final class SystemTime implements TimeSource {
+public enum SystemTime implements TimeSource {
+    INSTANCE;
+
     @Override
     public long getNanos() {
         return System.nanoTime();

@@ -4,7 +4,6 @@ import java.time.Duration;
 
 /** A monotonic clock with its waits and timers. */
 public interface TimeSource {
-    TimeSource SYSTEM = new SystemTime();
 
     /** A repeating task. */
     interface Timer {

@@ -28,14 +28,14 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
 import org.ldfi.model.Results;
-import org.ldfi.targets.time.TimeSource;
+import org.ldfi.targets.time.SystemTime;
 
 /** A run whose entry handler on {@code front.0} is in progress. The test makes that handler's calls. */
 final class ProxyFixture implements AfterEachCallback {
     static final String OK = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
     static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-    final RunRegistry registry = new RunRegistry(TimeSource.SYSTEM);
+    final RunRegistry registry = new RunRegistry(SystemTime.INSTANCE);
     final ProxyServer proxies = new ProxyServer(registry);
     final TrafficProfile traffic = new TrafficProfile(callName -> {});
     Run run;

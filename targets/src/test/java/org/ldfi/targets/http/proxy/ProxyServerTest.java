@@ -30,14 +30,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.model.FaultSet;
-import org.ldfi.targets.time.TimeSource;
+import org.ldfi.targets.time.SystemTime;
 
 /** The bytes on both sides of one proxy. The test is the caller and the instance. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ProxyServerTest {
     private static final String OK = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
 
-    private final RunRegistry registry = new RunRegistry(TimeSource.SYSTEM);
+    private final RunRegistry registry = new RunRegistry(SystemTime.INSTANCE);
     private final ProxyServer proxies = new ProxyServer(registry);
     private ServerSocket instance;
     private Socket caller;
