@@ -14,7 +14,8 @@ timeout, batch size, replicated cache and background poll.
 
 ## Results
 
-At its first run it showed no false pass and no false finding in 96 systems. A system takes about 0.9 s on one core, mostly in the product's own code, so the goal of 1,000 a minute needs about 15 cores.
+It showed no false pass and no false finding in 512 systems (seeds 1000 to 1255, each with its twin). They took 129 s on two threads of a shared machine, or 240 a minute, against a goal of 1,000.
+The profile is flat; the largest single part, about 15%, is the lock file of a system with one copy. Without the held and delayed runs, exactly the two behaviours that need them fail.
 
 ## Not covered
 

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.ldfi.lineage.FailurePath;
 import org.ldfi.model.Cause;
@@ -26,6 +28,9 @@ import org.ldfi.report.text.ResultText;
 record ProblemText(ProblemKey key, List<FindingRecord> findings, Diagnosis diagnosis) {
     /** A title with more names than this does not fit one line. The change names them all. */
     private static final int MAX_TITLE_NAME_COUNT = 2;
+
+    /** The name of what a plain TCP service sends to a waiting consumer, which is often not the service that got the request. */
+    private static final Pattern DELIVERY_NAME = Pattern.compile("([^.]+)\\._\\.tcp\\.receive(?:\\..*)?");
 
     private static final Set<FaultKind> ERROR_KINDS =
             Set.of(FaultKind.ERROR, FaultKind.STATUS, FaultKind.SERVICE_ERROR);
@@ -172,6 +177,11 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Diagnosis diagn
     private String describeCheckChange(String location) {
         if (key.subject().isEmpty()) {
             return "Keep the checked state consistent when " + describeFirstFaults() + ".";
+        }
+        Matcher delivery = DELIVERY_NAME.matcher(key.subject());
+        if (delivery.matches()) {
+            return "In the consumer of " + delivery.group(1) + ", a message can be lost or repeated (" + key.subject()
+                    + "): keep the subscription across reconnections, acknowledge a message only after its effect, and ignore duplicates.";
         }
         boolean hasLostResponse = findings.get(0).faults().faults().stream()
                 .anyMatch(fault -> fault.kind().isOnAttempt()

@@ -1,0 +1,34 @@
+package org.ldfi.report.problem;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.model.Cause;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Outcome;
+import org.ldfi.model.Request;
+import org.ldfi.report.diagnosis.Diagnosis;
+import org.ldfi.report.store.FindingRecord;
+
+class ProblemTextTest {
+    @ParameterizedTest
+    @CsvSource({
+        "broker._.tcp.receive, 'In the consumer of broker, '",
+        "broker._.tcp.receive.polled, 'In the consumer of broker, '",
+        "broker._.tcp, 'In api, '",
+        "broker.post.receive, 'In api, '"
+    })
+    void theChangeForALostDeliveryIsInItsConsumer(String callName, String expectedPrefix) {
+        Cause cause =
+                new Cause(Outcome.VIOLATION, "api", callName, "no attempt succeeded; then a reading was never stored");
+        FaultSet faults = FaultSet.parse(List.of("drop-response:" + callName.replace('_', '0') + "@1"));
+        FindingRecord finding = new FindingRecord(
+                cause.computeId(), cause.kind(), "", cause, faults, 1, Request.EMPTY, 0, 1, 1, 1, "0", "");
+
+        ProblemText text = new ProblemText(ProblemKey.of(cause), List.of(finding), Diagnosis.withoutTrace(""));
+
+        assertThat(text.describeChange()).startsWith(expectedPrefix);
+    }
+}
