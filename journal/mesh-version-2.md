@@ -35,3 +35,18 @@ compared only by key was wrong: the prefix of a truncated span is compared with 
 | How a command offers further kinds | The campaign names them, and each answer must declare them | Putting them in `all` from a first run: a cluster's client does not run the target. |
 
 A plain span under `error` was first judged as the proxy's, which expects the result `503`. The comparison of a Python target with the equal mesh showed it.
+
+## Critical services without the fall-back
+
+The `run_test` of the critical services is false in every run of a scope without service-wide faults, so `CriticalTests` removes it from the evidence that the search sees.
+Omitting the span in the emulator was rejected: with `outage` in scope, the guarded search would then list excused sets as failing. Removing the marks from a part's mesh was
+rejected too: a replay on the original file would have another evidence digest.
+
+One run each on `mesh generate --flows 1 --services 180 --points 1250 --request-count 1 --defects 0`, on 3 cores that other tests also used:
+
+| scope | search | result |
+| --- | --- | --- |
+| `instances`, k=3 | guarded | complete in 213 experiments and 20 s |
+| `zone-loss`, k=1 | whole-run | two of three zones complete in 150 s |
+
+`Version2DifferentialTest` with `-Dversion2.cases=10000` agreed with the oracle. Most of those cases use the whole-run search.
