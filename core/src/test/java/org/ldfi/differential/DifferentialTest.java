@@ -55,6 +55,12 @@ class DifferentialTest {
     }
 
     @Test
+    void searchEqualsTheOracleWhenADropStartsAnUnobservedBranchOfARace() {
+        DifferentialCase.generateWriteCase(5183)
+                .checkAndDescribe(each -> each.checkCase(JobLimits.pickLimits(5183, each.options())));
+    }
+
+    @Test
     void searchEqualsTheOracleWithManyFailingSets() {
         checkTransparentCases(DifferentialCase::generateManySetCase);
     }

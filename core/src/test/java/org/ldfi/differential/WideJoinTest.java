@@ -32,8 +32,53 @@ class WideJoinTest {
     @Test
     void searchEqualsTheOracleWhenGuardsAreWidened() {
         String branches = IntStream.range(0, 30).mapToObj(BRANCH::formatted).collect(joining(", "));
-        Mesh mesh = MeshFile.parse(MESH.formatted(branches), "wide.yaml");
-        SearchOptions options = new OptionsBuilder(mesh.requests(), 2).build();
+        assertEqualsOracle(MESH.formatted(branches), 2, SearchOptions.Packing.AUTO);
+    }
+
+    /** Each branch may find its breaker open, so the family search must merge the combinations of their results. */
+    @Test
+    void searchEqualsTheOracleForAWideRace() {
+        String branch =
+                "{call: store.get, name: read%1$d, timeout_ms: 2%1$d, circuit_breaker: {counter: failures%1$d, threshold: 1}}";
+        String branches = IntStream.range(0, 9).mapToObj(branch::formatted).collect(joining(", "));
+        assertEqualsOracle("""
+                version: 1
+                entry: {call: front.get, attempts: 2, timeout_ms: 25}
+                services:
+                  store: {replicas: 9, endpoints: {get: {}}}
+                  front: {replicas: 2, endpoints: {get: {steps: [{race: true, min_success: 8, parallel: [%s]}]}}}
+                """.formatted(branches), 3, SearchOptions.Packing.AUTO);
+    }
+
+    /** The final tests have 3^13 combinations of results, of which faults reach a few. Probes must not observe the others. */
+    @Test
+    void manyFinalTestsNeedFewExperiments() {
+        String write = "{call: ledger.write%d, attempts: 2, timeout_ms: 20}";
+        String endpoint = "write%1$d: {steps: [{increment: writes%1$d, when: {counter: writes%1$d, below: 1}}]}";
+        Search search = assertEqualsOracle(
+                """
+                version: 1
+                entry: {call: front.get}
+                expect: {counters: {%s}}
+                services:
+                  ledger: {replicas: 2, endpoints: {%s}}
+                  front: {endpoints: {get: {steps: [%s]}}}
+                """.formatted(repeatItem("writes%d: {min: 1, max: 1}"), repeatItem(endpoint), repeatItem(write)),
+                3,
+                SearchOptions.Packing.ON);
+
+        assertThat(search.getExperimentCount()).isLessThan(400);
+    }
+
+    private static String repeatItem(String template) {
+        return IntStream.range(0, 13).mapToObj(template::formatted).collect(joining(", "));
+    }
+
+    private static Search assertEqualsOracle(String meshText, int maxFaults, SearchOptions.Packing packing) {
+        Mesh mesh = MeshFile.parse(meshText, "wide.yaml");
+        SearchOptions options = new OptionsBuilder(mesh.requests(), maxFaults)
+                .setPacking(packing)
+                .build();
         Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
 
         new SimulatedCampaign(search, () -> new Emulator(mesh), 1).runToEnd(unused -> {});
@@ -41,5 +86,6 @@ class WideJoinTest {
         assertThat(search.getStatus()).isEqualTo(Search.Status.COMPLETE);
         assertThat(search.getMode()).isEqualTo(SearchOptions.Mode.GUARDED);
         OracleAnswers.ofMesh(mesh, options).assertEqualSets(search);
+        return search;
     }
 }

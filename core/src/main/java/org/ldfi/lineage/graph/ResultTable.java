@@ -38,6 +38,10 @@ public final class ResultTable {
         return id;
     }
 
+    public int size() {
+        return keys.size();
+    }
+
     /** Requires a result that the graph holds. */
     public int getId(String result) {
         return names.findId(result);

@@ -8,8 +8,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -201,6 +203,27 @@ public final class FailingSetDiagram {
         return faults.stream().allMatch(fault -> fault.subject().chars().allMatch(code -> code > ' '))
                 ? sets
                 : sets.sorted(Comparator.comparing(set -> set.faults().toString(), CodePointOrder::compare));
+    }
+
+    /** Visits disjoint products that together hold every set. The faults of one factor are followed by the same sets and labels. */
+    public void visitProducts(BiConsumer<List<List<Fault>>, SetLabel> visitor) {
+        visitProducts(root, new ArrayList<>(), visitor);
+    }
+
+    private void visitProducts(int start, List<List<Fault>> factors, BiConsumer<List<List<Fault>>, SetLabel> visitor) {
+        Map<Integer, List<Fault>> faultsByHigh = new LinkedHashMap<>();
+        int end = start;
+        for (; !NodeTable.isLeaf(end); end = nodes.getLow(end)) {
+            faultsByHigh
+                    .computeIfAbsent(nodes.getHigh(end), absent -> new ArrayList<>())
+                    .add(faults.get(nodes.getFaultIndex(end)));
+        }
+        nodes.getLabels(end).forEach(label -> visitor.accept(List.copyOf(factors), label));
+        faultsByHigh.forEach((high, factor) -> {
+            factors.add(factor);
+            visitProducts(high, factors, visitor);
+            factors.remove(factors.size() - 1);
+        });
     }
 
     /** Visits sets in lexicographic order, and enters each node at most {@code limit} times with each number of faults. */

@@ -10,13 +10,13 @@ import org.ldfi.model.Cause;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
 import org.ldfi.solver.diagram.FailingSetDiagram;
+import org.ldfi.solver.diagram.SetLabel;
 import org.ldfi.solver.guarded.family.FamilySearch;
-import org.ldfi.solver.guarded.family.GraphIndex;
-import org.ldfi.solver.guarded.family.KnownFailures;
+import org.ldfi.solver.guarded.family.KnownSets;
+import org.ldfi.solver.guarded.family.Program;
 import org.ldfi.solver.guarded.family.WitnessedHypotheses;
 import org.ldfi.solver.guarded.proto.FamilyMessage;
 import org.ldfi.solver.guarded.proto.Job;
-import org.ldfi.solver.guarded.proto.SetScope;
 import org.ldfi.solver.guarded.proto.Subproblem;
 
 /** Solves an enumeration job with the {@link FamilySearch}. */
@@ -37,7 +37,7 @@ final class FamilySolver implements FamilySearch.Listener {
 
     static boolean canSolve(Workspace workspace, Job job) {
         return job.getKnowsSmallerSets()
-                && GraphIndex.isSupported(workspace.graph, workspace.options.filter(), job.getSize());
+                && Program.isSupported(workspace.graph, workspace.options.filter(), job.getSize());
     }
 
     /** @param smallerSets the minimal failing sets of all sizes below the job's */
@@ -55,15 +55,16 @@ final class FamilySolver implements FamilySearch.Listener {
             FailingSetDiagram smallerSets,
             @Nullable WitnessedHypotheses witnessed,
             FamilySearch.Listener listener) {
-        KnownFailures known = workspace.cache.getKnownFailures(
-                workspace.domain.index(), job.getSize(), () -> loadKnownFailures(workspace, job, smallerSets));
-        FamilySearch search = workspace.getFamilySearch(known.getIndex());
-        search.setGoal(witnessed);
+        KnownSets known = workspace.cache.getKnownSets(
+                workspace.domain.index(), job.getSize(), () -> loadKnownSets(workspace, job, smallerSets));
+        FamilySearch search = workspace.getFamilySearch();
+        if (witnessed == null) {
+            search.selectFailureGoal(job.getIsDetermined());
+        } else {
+            search.selectHypothesisGoal(witnessed);
+        }
         List<FamilyMessage> remaining = search.searchFamilies(
-                job.hasSubproblem()
-                        ? job.getSubproblem().getFamiliesList()
-                        : search.listRoots(
-                                job.getSize(), job.getScope() == SetScope.ONLY_PATH_FAULTS ? 0 : job.getSize(), known),
+                job.hasSubproblem() ? job.getSubproblem().getFamiliesList() : search.listRoots(job.getSize()),
                 known,
                 job.getWorkLimit() / WORK_LIMIT_DIVISOR,
                 listener);
@@ -80,40 +81,30 @@ final class FamilySolver implements FamilySearch.Listener {
                 .build();
     }
 
-    private static KnownFailures loadKnownFailures(Workspace workspace, Job job, FailingSetDiagram smallerSets) {
-        int classCount = workspace.domain.classes().size();
-        KnownFailures known = new KnownFailures(new GraphIndex(
-                workspace.graph,
-                workspace.options.filter(),
-                workspace.options.maxCrashes(),
-                workspace.getAllClasses().stream()
-                        .mapToObj(each -> workspace.options.requests().get(workspace.getRequestIndex(each)))
-                        .toList()));
+    private static KnownSets loadKnownSets(Workspace workspace, Job job, FailingSetDiagram smallerSets) {
+        KnownSets.Builder known = new KnownSets.Builder(workspace.getProgram());
         Map<BitSet, BitSet> classesByRequests = new HashMap<>();
-        smallerSets.streamSets().forEach(set -> {
-            if (set.seed() == workspace.domain.seed() && set.faults().size() < job.getSize()) {
-                BitSet classes = classesByRequests.computeIfAbsent(set.requests(), requests -> {
-                    BitSet members = new BitSet();
-                    for (int classIndex = 0; classIndex < classCount; classIndex++) {
-                        members.set(classIndex, requests.get(workspace.getRequestIndex(classIndex)));
+        smallerSets
+                .filterLabels(label -> label.seed() == workspace.domain.seed())
+                .mapLabels(label -> new SetLabel(label.seed(), label.requests(), "", true))
+                .visitProducts((factors, label) -> {
+                    if (factors.size() < job.getSize()) {
+                        known.addProduct(
+                                factors, classesByRequests.computeIfAbsent(label.requests(), workspace::listClasses));
                     }
-                    return members;
                 });
-                known.addSet(set.faults(), classes);
-            }
-        });
         // These are reported with the causes of their runs.
         workspace.incompleteRuns.getRuns().keySet().forEach(key -> {
             BitSet classes = new BitSet();
             classes.set(key.classIndex());
-            known.addSet(
-                    new FaultSet(key.faults()
+            known.addProduct(
+                    key.faults()
                             .intStream()
-                            .mapToObj(workspace.sites::toFault)
-                            .toList()),
+                            .mapToObj(fault -> List.of(workspace.sites.toFault(fault)))
+                            .toList(),
                     classes);
         });
-        return known;
+        return known.build();
     }
 
     @Override

@@ -86,12 +86,11 @@ final class FamilyWitnesses implements FamilySearch.Listener {
         if (job.hasPacking()) {
             hypotheses.addAll(workspace.predictRun(classIndex).listHypotheses());
         }
-        if (hypotheses.stream().noneMatch(hypothesis -> candidates.needsWitness(hypothesis.key()))
-                || workspace.subsets.hasSubset(classIndex, status -> status == Workspace.Status.FAIL)
-                || !candidates.isWorthRunning(classIndex, hypotheses)) {
-            return;
+        if (hypotheses.stream().anyMatch(hypothesis -> candidates.needsWitness(hypothesis.key()))
+                && !workspace.subsets.hasSubset(classIndex, status -> status == Workspace.Status.FAIL)
+                && candidates.isWorthRunning(classIndex, hypotheses)) {
+            candidates.addInjected(classIndex, hypotheses);
         }
-        candidates.addInjected(classIndex, hypotheses);
         for (Derivation.Hypothesis hypothesis : hypotheses) {
             if (!candidates.needsWitness(hypothesis.key())
                     && witnessed.addHypothesis(hypothesis.rule(), hypothesis.key())) {

@@ -13,7 +13,8 @@ import org.ldfi.lineage.graph.SharedRuleCache;
 import org.ldfi.solver.guarded.bounds.Bound;
 import org.ldfi.solver.guarded.bounds.ConditionAnalysis;
 import org.ldfi.solver.guarded.bounds.TestConditions;
-import org.ldfi.solver.guarded.family.KnownFailures;
+import org.ldfi.solver.guarded.family.KnownSets;
+import org.ldfi.solver.guarded.family.Program;
 import org.ldfi.solver.guarded.perturbation.OutcomeCache;
 import org.ldfi.solver.guarded.perturbation.SaturatingCounters;
 
@@ -27,7 +28,8 @@ final class GraphCache {
     private final List<SharedRuleCache<Bound[]>> boundsByBudget = new ArrayList<>();
     private final List<SharedRuleCache<RuleSummary>> summariesByBudget = new ArrayList<>();
     private final Map<Integer, WitnessPathMap> witnessPathMapsBySize = new ConcurrentHashMap<>();
-    private final Map<List<Integer>, KnownFailures> knownFailures = new ConcurrentHashMap<>();
+    private final Map<List<Integer>, KnownSets> knownSets = new ConcurrentHashMap<>();
+    private final Map<Integer, Program> programsByDomain = new ConcurrentHashMap<>();
     private int reachedFaultCount = -1;
     private @Nullable ConditionAnalysis conditionAnalysis;
     private @Nullable TestConditions countersOnlyConditions;
@@ -85,15 +87,20 @@ final class GraphCache {
         return counters;
     }
 
+    Program getProgram(int domainIndex, Supplier<Program> compiler) {
+        return programsByDomain.computeIfAbsent(domainIndex, absent -> compiler.get());
+    }
+
     /** Returns the sets that the family search for {@code size} must know. Other threads wait while one loads them. */
-    KnownFailures getKnownFailures(int domainIndex, int size, Supplier<KnownFailures> loader) {
-        return knownFailures.computeIfAbsent(List.of(domainIndex, size), absent -> loader.get());
+    KnownSets getKnownSets(int domainIndex, int size, Supplier<KnownSets> loader) {
+        return knownSets.computeIfAbsent(List.of(domainIndex, size), absent -> loader.get());
     }
 
     /** Forgets what depends on the whole graph. Call it after each merge. */
     synchronized void clearGraphValues() {
         witnessPathMapsBySize.clear();
-        knownFailures.clear();
+        knownSets.clear();
+        programsByDomain.clear();
         sharedOutcomes.clearOutcomes();
         conditionAnalysis = null;
         saturatingCounters = null;

@@ -17,7 +17,7 @@ import org.ldfi.solver.guarded.proto.SetScope;
  * first of them to end cancels the other. With the perturbation analysis that enumeration covers only the sets with a shared fault.
  * If it ends first, the same two methods then compete for the sets of path faults.
  *
- * <p>Where the family search applies, it is the first, and those two methods together are its rivals.
+ * <p>Where the family search applies, it is the only one.
  */
 final class JobBatch {
     static final long MIN_BOUNDS_WORK = 2_000_000;
@@ -36,25 +36,6 @@ final class JobBatch {
     /** The bounds work alone until they have cost this share of the estimate for the perturbation analysis. */
     private static final double EXCLUSIVE_WORK_SHARE = 0.1;
 
-    /** The side that won the last size gets this many times the time of the other. */
-    private static final int FAVORITE_TIME_RATIO = 8;
-
-    /** The bounds grow more slowly with the size than the families, so they get equal time for about three CPU minutes even so. */
-    private static final long EQUAL_WORK = 1_200_000_000;
-
-    /**
-     * After the rivals have won a size with less work than this, a few CPU minutes, they get as much alone for the next. Where that is
-     * enough, as on playback.yaml, a race would cost several times as much.
-     */
-    private static final long SHORT_WORK = 300_000_000;
-
-    /** The two sides of an enumeration. The rivals are the bounds and the perturbation analysis. */
-    enum Winner {
-        NONE,
-        FAMILIES,
-        RIVALS
-    }
-
     private final StrategyContext context;
     private final int workerCount;
     private final Job template;
@@ -69,10 +50,6 @@ final class JobBatch {
 
     private final UndeterminedSets undeterminedSets = new UndeterminedSets();
 
-    private Winner favorite = Winner.NONE;
-    private Winner winner = Winner.NONE;
-    private boolean defersFamilies;
-    private boolean prefersPortfolio;
     private int candidateCount;
     private long workCount;
     private double exhaustiveWork;
@@ -187,22 +164,15 @@ final class JobBatch {
         // A candidate makes the lineage grow, which makes the subproblems obsolete. So they wait for the first jobs.
         searchesSubproblems |= isFinished();
         workCount += answer.getWorkCount();
-        prefersPortfolio |= answer.getPrefersPortfolio();
         exhaustiveWork = Math.max(exhaustiveWork, answer.getExhaustiveWork());
         perturbationWork = Math.max(perturbationWork, answer.getPerturbationWork());
 
         if (candidateCount > 0 && getKind() == JobKind.PROVE) {
             cancelJobs();
         } else if (candidateCount == 0 || template.getEnumerates()) {
-            if (answer.getAbandonsFamilies()) {
-                abandonFamilies(tree);
-            } else if (tree.isComplete()) {
+            if (tree.isComplete()) {
                 finishSearch(tree);
-            } else if (defersFamilies && workCount > SHORT_WORK) {
-                restartWithFamilies();
-            } else if (trees.size() == 1 && tree.isSearchingFamilies() && !template.getListsSets()) {
-                startRivalsIfDue(tree);
-            } else if (countRivals() == 1
+            } else if (trees.size() == 1
                     && !tree.isSearchingFamilies()
                     && !tree.template.getEnumerates()
                     && tree.hasPendingJob()) {
@@ -229,10 +199,6 @@ final class JobBatch {
     }
 
     private void finishSearch(JobTree finished) {
-        boolean hasFamilies = trees.get(0).isSearchingFamilies();
-        if (winner == Winner.NONE && hasFamilies && trees.size() > 1) {
-            winner = finished.isSearchingFamilies() ? Winner.FAMILIES : Winner.RIVALS;
-        }
         cancelJobs();
         trees.clear();
         finished.drainAnswers(answers);
@@ -241,81 +207,8 @@ final class JobBatch {
                     context,
                     template.toBuilder().setScope(SetScope.ONLY_PATH_FAULTS).build(),
                     partCount));
-            favorite = Winner.NONE;
-            if (!hasFamilies) {
-                startEnumeration();
-            }
+            startEnumeration();
         }
-    }
-
-    /** With few classes and few failing sets, the bounds or the perturbation analysis can be much quicker than the families. */
-    private void startRivalsIfDue(JobTree families) {
-        if (families.getWorkCount() > template.getWorkLimit()) {
-            trees.add(new JobTree(
-                    context,
-                    families.template.toBuilder().setKnowsSmallerSets(false).build(),
-                    1));
-            if (prefersPortfolio) {
-                // The first job of the bounds can take many seconds.
-                startEnumeration();
-            }
-        }
-    }
-
-    private void restartWithFamilies() {
-        defersFamilies = false;
-        cancelJobs();
-        trees.clear();
-        trees.add(new JobTree(
-                context, template.toBuilder().setKnowsSmallerSets(true).build(), 1));
-    }
-
-    private void abandonFamilies(JobTree families) {
-        families.cancelJobs();
-        trees.remove(families);
-        if (trees.isEmpty()) {
-            trees.add(new JobTree(
-                    context,
-                    families.template.toBuilder().setKnowsSmallerSets(false).build(),
-                    1));
-        }
-    }
-
-    private long countRivals() {
-        return trees.stream().filter(tree -> !tree.isSearchingFamilies()).count();
-    }
-
-    /** Returns which side has finished first, if both have run. */
-    Winner getWinner() {
-        return winner;
-    }
-
-    /** Returns whether the rivals have beaten the families, with little work. */
-    boolean hasQuickRivals() {
-        return winner == Winner.RIVALS && workCount < SHORT_WORK;
-    }
-
-    /** Requires a template without the families, which replace its searches once those take long. */
-    void deferFamilies() {
-        defersFamilies = true;
-    }
-
-    void setFavorite(Winner lastWinner) {
-        favorite = lastWinner;
-    }
-
-    /** Returns the work of a search, scaled so that the one with the least is the next to get a worker. */
-    private long computeWeightedWork(JobTree tree) {
-        long work = tree.estimateAssignedWork();
-        if (!tree.isSearchingFamilies()) {
-            return work;
-        }
-        long weighted = switch (favorite) {
-            case NONE -> work;
-            case RIVALS -> FAVORITE_TIME_RATIO * work;
-            case FAMILIES -> Math.min(work, EQUAL_WORK + (work - EQUAL_WORK) / FAVORITE_TIME_RATIO);
-        };
-        return weighted / Math.max(1, countRivals());
     }
 
     private void startEnumerationIfDue(JobTree bounded) {
@@ -339,7 +232,7 @@ final class JobBatch {
         long workLimit = template.getWorkLimit() + workCount / (WORK_LIMIT_DIVISOR * workerCount);
         while (searchesSubproblems && countOpenJobs() < maxOpenCount) {
             List<JobTree> ranked = trees.stream()
-                    .sorted(Comparator.comparingLong(this::computeWeightedWork))
+                    .sorted(Comparator.comparingLong(JobTree::estimateAssignedWork))
                     .toList();
             // The search that is ahead gets only idle workers. Its jobs may be far longer than those of the other.
             JobTree next = ranked.stream()

@@ -1,6 +1,5 @@
 package org.ldfi.solver.guarded;
 
-import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Keys;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.StrategyContext;
@@ -86,7 +85,6 @@ final class JobPlanner {
     private boolean listsByFamilies;
 
     private boolean gathersBySize;
-    private @Nullable JobBatch lastEnumeration;
     private boolean prefersPortfolio;
 
     /** The runs of the current wave, or {@link Integer#MAX_VALUE} if a round is not one wave. */
@@ -267,11 +265,10 @@ final class JobPlanner {
             partCount = question.size() <= 1 ? 1 : partCount;
             limitSearches(template.setKind(JobKind.PROVE));
         } else if (question instanceof Question.Listing listing) {
-            // Single faults are few enough to derive, and behind breakers their families take 30 times as long.
             template.setKind(JobKind.GATHER)
                     .setEnumerates(true)
                     .setListsSets(true)
-                    .setKnowsSmallerSets(listing.isNextSize() && listing.size() > 1 && listing.previous() == null);
+                    .setKnowsSmallerSets(listing.isNextSize() && listing.size() > 0 && listing.previous() == null);
             if (shouldPack()) {
                 template.setPacking(Packing.getDefaultInstance());
             }
@@ -292,19 +289,9 @@ final class JobPlanner {
     private JobBatch openEnumeration(Question.Enumerate question, Job.Builder template) {
         int partCount =
                 question.listing() == null ? 1 : question.listing().addRechecks(template, options.workerCount());
-        template.setKnowsSmallerSets(question.isNextSize() && question.size() > 0 && question.listing() == null);
-        boolean allowsFamilies = template.getKnowsSmallerSets();
-        boolean defersFamilies = allowsFamilies && lastEnumeration != null && lastEnumeration.hasQuickRivals();
-        template.setKnowsSmallerSets(allowsFamilies && !defersFamilies);
-        JobBatch batch = new JobBatch(context, options.workerCount(), template.build(), partCount, question.isFinal());
-        if (defersFamilies) {
-            batch.deferFamilies();
-        }
-        if (allowsFamilies) {
-            batch.setFavorite(lastEnumeration == null ? JobBatch.Winner.NONE : lastEnumeration.getWinner());
-            lastEnumeration = batch;
-        }
-        return batch;
+        template.setKnowsSmallerSets(question.isNextSize() && question.size() > 0 && question.listing() == null)
+                .setIsDetermined(question.isFinal());
+        return new JobBatch(context, options.workerCount(), template.build(), partCount, question.isFinal());
     }
 
     /** Without probes, most hypotheses behind counters are out of reach, and the bounds may be too slow to show it. */

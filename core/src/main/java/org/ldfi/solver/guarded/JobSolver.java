@@ -5,8 +5,7 @@ import java.util.SplittableRandom;
 import org.ldfi.lineage.graph.ContractViolationException;
 import org.ldfi.lineage.graph.Lineage;
 import org.ldfi.solver.diagram.FailingSetDiagram;
-import org.ldfi.solver.guarded.family.FamilySearch;
-import org.ldfi.solver.guarded.family.GraphIndex;
+import org.ldfi.solver.guarded.family.Program;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.JobKind;
@@ -47,8 +46,6 @@ final class JobSolver {
             } else {
                 domains.forEach(domain -> solveDomain(workspaces.createWorkspace(domain), domains.size()));
             }
-        } catch (FamilySearch.TooLargeException exception) {
-            answer.message.setAbandonsFamilies(true);
         } catch (ContractViolationException exception) {
             answer.message.setContractViolation(String.valueOf(exception.getMessage()));
         }
@@ -127,7 +124,7 @@ final class JobSolver {
 
     private List<Subproblem> listWitnesses(Workspace workspace, CandidateSet candidates) {
         answer.message.setSearchesFamilies(
-                GraphIndex.isSupported(workspace.graph, workspace.options.filter(), job.getSize()));
+                Program.isSupported(workspace.graph, workspace.options.filter(), job.getSize()));
         return job.getSubproblem().getFamiliesCount() > 0 || FamilySolver.canSolve(workspace, job)
                 ? FamilyWitnesses.findWitnesses(workspace, job, smallerSets, candidates, answer.message)
                 : ListingGoal.listSets(workspace, job, candidates, answer);

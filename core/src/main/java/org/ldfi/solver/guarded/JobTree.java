@@ -32,9 +32,6 @@ final class JobTree {
     /** How much longer a unit of work takes with the bounds than without. */
     private static final int BOUNDS_TIME_FACTOR = 2;
 
-    /** The same for the family search. */
-    private static final int FAMILY_TIME_FACTOR = 3;
-
     final Job template;
 
     private final StrategyContext context;
@@ -91,9 +88,6 @@ final class JobTree {
 
     /** Returns the work so far and an estimate for the open jobs, less the work that any search needs to list the same sets. */
     long estimateAssignedWork() {
-        if (searchesFamilies) {
-            return FAMILY_TIME_FACTOR * workCount + openJobs.size() * template.getWorkLimit() / 2;
-        }
         long work = workCount - setCount * WORK_PER_FAILING_SET + openJobs.size() * template.getWorkLimit() / 2;
         return template.getEnumerates() ? work : BOUNDS_TIME_FACTOR * work;
     }

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.ldfi.lineage.graph.Rule;
+import org.ldfi.solver.guarded.family.Program;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.JobKind;
@@ -64,20 +65,28 @@ final class WitnessSearch {
             checkHypothesisCounts(witnessPaths);
         }
         ProbePlanner probes = new ProbePlanner(workspace, job);
-        if (witnessPaths.getProposals().stream().anyMatch(probes::isProbed)) {
+        Set<Rule> listedRules = findListedRules(witnessPaths);
+        List<WitnessPathMap.Proposal> proposals = witnessPaths.getProposals().stream()
+                .filter(proposal -> !listedRules.contains(proposal.rule()))
+                .toList();
+        if (proposals.stream().anyMatch(probes::isProbed)) {
             // The searches wait for a later round, which knows more.
-            probes.planProbes(witnessPaths.getProposals(), answer);
+            probes.planProbes(proposals, answer);
             // A probe shows a new result to one handler in each round. Real faults show it to all callers at once.
             boolean witnessesProbed = probes.leavesRoomForPacks();
             new WitnessPlanner(workspace, job, witnessPaths)
                     .planWitnesses(
                             candidates,
                             proposal -> Parts.containsHypothesis(job, proposal)
+                                    && !listedRules.contains(proposal.rule())
                                     && ((witnessesProbed
                                                     && proposal.witnessPath().isCheap()
                                                     && proposal.witnessPath().timeMs <= MAX_WITNESSED_PROBE_MS)
                                             || !probes.isProbed(proposal)));
             return List.of();
+        } else if (!listedRules.isEmpty()) {
+            throw new BoundsTooLargeException(
+                    "the counter tests of one rule have over " + MIN_HYPOTHESIS_LIMIT + " hypotheses");
         }
         WitnessPlanner planner = new WitnessPlanner(
                 workspace,
@@ -92,6 +101,18 @@ final class WitnessSearch {
             return List.of();
         }
         return searchAllRules(planner, witnessPaths, answer);
+    }
+
+    /**
+     * The bounds let each counter test have both results, so a rule with many tests has exponentially many hypotheses. The family search
+     * knows the counts, and lists the few that faults reach.
+     */
+    private Set<Rule> findListedRules(WitnessPathMap witnessPaths) {
+        return workspace.graph.getRules().stream()
+                .filter(rule -> witnessPaths.getHypothesisKeys(rule).size() > MIN_HYPOTHESIS_LIMIT
+                        && rule.listTestedCounters().size() > 1
+                        && Program.isSupported(workspace.graph, workspace.options.filter(), job.getSize()))
+                .collect(Collectors.toSet());
     }
 
     /**

@@ -29,7 +29,7 @@ import org.ldfi.solver.guarded.bounds.ConditionAnalysis;
 import org.ldfi.solver.guarded.bounds.TestConditions;
 import org.ldfi.solver.guarded.bounds.TestResult;
 import org.ldfi.solver.guarded.family.FamilySearch;
-import org.ldfi.solver.guarded.family.GraphIndex;
+import org.ldfi.solver.guarded.family.Program;
 import org.ldfi.solver.guarded.proto.Job;
 
 /** What one job needs to evaluate fault sets in one domain. Request classes are named by their index in the domain. */
@@ -135,12 +135,33 @@ final class Workspace {
         }
     }
 
-    /** Returns this workspace's search, whose cache lasts from job to job. All indexes of one lineage version are alike. */
-    FamilySearch getFamilySearch(GraphIndex index) {
+    Program getProgram() {
+        return cache.getProgram(
+                domain.index(),
+                () -> new Program(
+                        graph,
+                        options.filter(),
+                        options.maxCrashes(),
+                        getAllClasses().stream()
+                                .mapToObj(each -> options.requests().get(getRequestIndex(each)))
+                                .toList()));
+    }
+
+    /** Returns this workspace's search, whose evaluations last from job to job. */
+    FamilySearch getFamilySearch() {
         if (familySearch == null) {
-            familySearch = new FamilySearch(index, scenario.getMeter());
+            familySearch = new FamilySearch(getProgram(), scenario.getMeter());
         }
         return familySearch;
+    }
+
+    /** Returns the classes whose first request is in {@code requests}. */
+    BitSet listClasses(BitSet requests) {
+        BitSet classes = new BitSet();
+        for (int classIndex = 0; classIndex < attributesByClass.size(); classIndex++) {
+            classes.set(classIndex, requests.get(getRequestIndex(classIndex)));
+        }
+        return classes;
     }
 
     /** Returns false if the searches of {@code job} enumerate fault sets instead. */

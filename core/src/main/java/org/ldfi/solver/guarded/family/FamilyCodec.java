@@ -1,74 +1,78 @@
 package org.ldfi.solver.guarded.family;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.ldfi.solver.guarded.proto.FamilyMessage;
 
-/** Converts families to and from the message that jobs hold. */
+/** Converts families to messages and back. Both sides need the same {@link Program}. */
 final class FamilyCodec {
     private FamilyCodec() {}
 
-    static FamilyMessage encodeFamily(Family family) {
+    static FamilyMessage encodeFamily(Family family, Program program) {
         FamilyMessage.Builder message = FamilyMessage.newBuilder()
-                .addAllInjected(IntArrayList.wrap(family.injected()))
+                .addAllClasses(LongArrayList.wrap(family.classes().toLongArray()))
+                .addAllWindows(IntArrayList.wrap(family.windows().fields()))
+                .setSampleClass(family.sampleClass())
                 .setShare(family.share());
-        Arrays.stream(family.classes()).forEach(message::addClasses);
-        for (Family.Pool pool : family.pools()) {
-            message.addPoolsBuilder().setCount(pool.count()).addAllVariables(IntArrayList.wrap(pool.variables()));
-        }
-        Long2IntMap indexesByHash = new Long2IntOpenHashMap();
-        for (Family.Region region : family.regions()) {
-            int treeIndex = encodeTree(region.faults(), indexesByHash, message);
-            message.addRegionsBuilder().setCount(region.count()).setTreeIndex(treeIndex);
+        Map<FaultTrie, Integer> indexes = new HashMap<>();
+        for (Family.Factor factor : family.factors()) {
+            int reference = encodeTrie(factor.faults(), program, indexes, message);
+            message.addFactorsBuilder().setCount(factor.count()).setTrie(reference);
         }
         return message.build();
     }
 
-    private static int encodeTree(PathTree tree, Long2IntMap indexesByHash, FamilyMessage.Builder message) {
-        if (!indexesByHash.containsKey(tree.hash)) {
-            int[] childIndexes = new int[tree.names.length];
-            Arrays.setAll(childIndexes, child -> encodeTree(tree.children[child], indexesByHash, message));
-            message.addTrees(tree.bits).addTrees(tree.defaultBits).addTrees(childIndexes.length);
-            for (int child = 0; child < childIndexes.length; child++) {
-                message.addTrees(tree.names[child]).addTrees(childIndexes[child]);
-            }
-            indexesByHash.put(tree.hash, indexesByHash.size());
+    private static int encodeTrie(
+            FaultTrie trie, Program program, Map<FaultTrie, Integer> indexes, FamilyMessage.Builder message) {
+        int programId = program.pathFaults.subtrees.findId(trie);
+        if (programId >= 0) {
+            return ~programId;
         }
-        return indexesByHash.get(tree.hash);
+        Integer index = indexes.get(trie);
+        if (index == null) {
+            IntArrayList fields = IntArrayList.of(trie.bits, trie.names.length);
+            for (int child = 0; child < trie.names.length; child++) {
+                fields.add(trie.names[child]);
+                fields.add(encodeTrie(trie.children[child], program, indexes, message));
+            }
+            message.addAllTries(fields);
+            index = indexes.size();
+            indexes.put(trie, index);
+        }
+        return index;
     }
 
-    static Family decodeFamily(FamilyMessage message) {
-        List<PathTree> trees = new ArrayList<>();
-        int position = 0;
-        while (position < message.getTreesCount()) {
-            int bits = message.getTrees(position++);
-            int defaultBits = message.getTrees(position++);
-            int[] names = new int[message.getTrees(position++)];
-            PathTree[] children = new PathTree[names.length];
+    static Family decodeFamily(FamilyMessage message, Program program, List<KnownSets.Product> conflicts) {
+        List<FaultTrie> tries = new ArrayList<>();
+        for (Iterator<Integer> fields = message.getTriesList().iterator(); fields.hasNext(); ) {
+            int bits = fields.next();
+            int[] names = new int[fields.next()];
+            FaultTrie[] children = new FaultTrie[names.length];
             for (int child = 0; child < names.length; child++) {
-                names[child] = message.getTrees(position++);
-                children[child] = trees.get(message.getTrees(position++));
+                names[child] = fields.next();
+                children[child] = getTrie(fields.next(), tries, program);
             }
-            trees.add(PathTree.create(bits, defaultBits, names, children, names.length));
+            tries.add(FaultTrie.create(bits, names, children, names.length));
         }
         return new Family(
-                message.getClassesCount() == 0
-                        ? ClassSets.NONE
-                        : message.getClassesList().stream()
-                                .mapToLong(Long::longValue)
-                                .toArray(),
-                new IntArrayList(message.getInjectedList()).toIntArray(),
-                message.getPoolsList().stream()
-                        .map(pool -> new Family.Pool(
-                                new IntArrayList(pool.getVariablesList()).toIntArray(), pool.getCount()))
+                message.getFactorsList().stream()
+                        .map(factor -> new Family.Factor(getTrie(factor.getTrie(), tries, program), factor.getCount()))
                         .toList(),
-                message.getRegionsList().stream()
-                        .map(region -> new Family.Region(trees.get(region.getTreeIndex()), region.getCount()))
-                        .toList(),
+                BitSet.valueOf(new LongArrayList(message.getClassesList()).toLongArray()),
+                new Windows(new IntArrayList(message.getWindowsList()).toIntArray()),
+                true,
+                message.getSampleClass(),
+                conflicts,
                 message.getShare());
+    }
+
+    private static FaultTrie getTrie(int reference, List<FaultTrie> tries, Program program) {
+        return reference < 0 ? program.pathFaults.subtrees.getValue(~reference) : tries.get(reference);
     }
 }

@@ -1,429 +1,239 @@
 package org.ldfi.solver.guarded.family;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.lineage.graph.Counter;
-import org.ldfi.lineage.graph.WorkMeter;
-import org.ldfi.model.Cause;
-import org.ldfi.model.FaultSet;
-import org.ldfi.solver.guarded.family.Blame.Preference;
+import org.ldfi.lineage.graph.ResultTable;
+import org.ldfi.solver.guarded.family.Family.Factor;
 
-/** Decides one family, or divides it so that its parts are nearer to a decision. */
+/** Divides the faults of an undecided family so that its parts are nearer to a decision. Any division is sound. */
 final class FamilyDivider {
-    /** The two drops of one attempt have the same delay. */
-    private static final int MAX_HALVED_SIZE = 2;
+    /** All faults of a pool may act together in an evaluation, so a larger pool is hardly ever decided. */
+    private static final int MAX_POOL_SIZE = 160;
 
-    /** A division by delays must separate this part of a region, or else a long chain of them would peel it. */
-    private static final int MIN_PART_DIVISOR = 24;
+    /** With more leads, each division would separate only a few faults from a large region. */
+    private static final int MAX_LEAD_COUNT = 24;
 
-    private final Analysis analysis;
-    private final GraphIndex index;
-    private final WorkMeter meter;
-    private final KnownFailures known;
-    private final FamilySearch.Listener listener;
-    private final int fullMask;
-
-    /** The analysed family, without the classes that cannot fail. */
-    private Family family;
-
-    /** The failing runs of the root that reach all faults. */
-    private List<Runs> failing = List.of();
-
-    private boolean hasTriedModules;
-
-    FamilyDivider(Analysis analysis, KnownFailures known, FamilySearch.Listener listener) {
-        this.analysis = analysis;
-        this.known = known;
-        this.listener = listener;
-        index = analysis.evaluator.index;
-        meter = analysis.evaluator.meter;
-        family = analysis.family;
-        fullMask = family.getFullMask();
+    private record Split(Factor factor, FaultTrie part) {
+        boolean isProper() {
+            return !part.isEmpty() && !part.equals(factor.faults());
+        }
     }
 
-    /** Returns the parts that are left to search. */
-    List<Family> divideFamily() {
-        while (true) {
-            failing = analysis.listFailing(fullMask);
-            if (failing.isEmpty()) {
-                return List.of();
-            } else if (!analysis.closeUnreachedCounters()) {
-                if (analysis.evaluator.witnessed == null && !hasTriedModules && addModules()) {
-                    continue;
-                }
-                Runs target = analysis.findSimplestFailure();
-                for (Runs runs : failing) {
-                    CounterModule module = analysis.findModule(runs);
-                    List<Family> parts = module == null ? null : module.splitFamily(family);
-                    if (parts != null) {
-                        return parts;
-                    }
-                }
-                Blame blame = new Blame(meter, family.classes()).addRuns(target, Preference.FEWEST_ASSUMPTIONS);
-                if (!analysis.narrowForBlame(blame)) {
-                    family = family.withClasses(analysis.listClasses(failing));
-                    return divideByTarget(target, blame);
-                }
+    private final Analyzer analyzer;
+    private final Program program;
+    private final RunGraph graph;
+    private final DivisionMemo memo;
+
+    FamilyDivider(Analyzer analyzer, DivisionMemo memo) {
+        this.analyzer = analyzer;
+        this.memo = memo;
+        program = analyzer.evaluator.program;
+        graph = analyzer.evaluator.graph;
+    }
+
+    /** Returns null unless an evaluation of {@code family} would almost certainly leave it undecided. */
+    @Nullable
+    List<Family> divideWithoutAnalysis(Family family) {
+        for (Factor factor : family.factors()) {
+            if (factor.isPool() && factor.faults().size > MAX_POOL_SIZE) {
+                return applySplit(family, halveFactor(factor));
             }
         }
+        return memo.repeatDivision(family);
     }
 
-    /** Returns whether it has found further modules for the failing runs. */
-    private boolean addModules() {
-        hasTriedModules = true;
-        boolean hasFound = false;
-        BitSet tried = new BitSet();
-        for (Runs runs : analysis.advice.startModuleTrial() ? failing : List.<Runs>of()) {
-            CounterModule module = CounterModule.findModule(analysis, runs, tried);
-            if (module != null) {
-                analysis.addModule(module);
-                hasFound = true;
+    /** Requires a family with several sets. */
+    List<Family> halveLargestFactor(Family family) {
+        return applySplit(family, halveFactor(listOpenFactors(family.factors()).get(0)));
+    }
+
+    /** Returns {@code family} without the path faults that no run in the goal slots of its {@code analysis} reaches. */
+    Family restrictToGoal(Family family, Analysis analysis) {
+        Family restricted = family;
+        for (int index = 0; index < family.factors().size(); index++) {
+            Factor factor = family.factors().get(index);
+            if (!factor.isPool() && !factor.isFixed()) {
+                restricted = restricted.withFaults(
+                        index, createCollector(analysis, factor).collectFaults(analysis.goalSlots()));
             }
         }
-        return hasFound;
-    }
-
-    private List<Family> divideByTarget(Runs target, Blame blame) {
-        if (analysis.isTooCostly()) {
-            List<Family> parts = PoolSplits.splitByBlame(family, blame);
-            return parts == null ? PoolSplits.halveLargest(family) : parts;
-        }
-        Analysis subsets = target.mask != fullMask || !family.pools().isEmpty()
-                ? findUndecidedSubsets(target.mask != fullMask)
-                : analysis;
-        List<Family> parts = subsets == analysis ? null : divideForSubsets(subsets);
-        parts = parts == null ? PoolSplits.splitByBlame(family, blame) : parts;
-        if (parts == null) {
-            parts = target.mask == fullMask ? restrictToFailing() : separateReached(analysis.listFailing(target.mask));
-        }
-        if (parts != null) {
-            return parts;
-        }
-        List<Runs> others = analysis.listOthers(fullMask);
-        long[] undecidedClasses = ClassSets.intersect(family.classes(), analysis.listClasses(others));
-        if (family.pools().isEmpty() && undecidedClasses == ClassSets.NONE) {
-            return analysis.evaluator.witnessed == null ? reportFamily() : splitBlindly();
-        } else if (family.pools().isEmpty() && !ClassSets.containsAll(undecidedClasses, family.classes())) {
-            return family.splitClasses(undecidedClasses);
-        }
-        if (target.mask == fullMask && blame.counters.isEmpty()) {
-            parts = separateReached(others);
-        } else if (target.mask != fullMask && !blame.counters.isEmpty() && subsets == analysis) {
-            parts = splitForTests(blame);
-        }
-        if (parts != null) {
-            return parts;
-        }
-        analysis.listOthers(target.mask).forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
-        parts = splitByBlame(blame, target.mask);
-        if (parts == null && target.mask != fullMask) {
-            // The runs that reach fewer faults are only a guess, and may fail for no reason that the family has.
-            analysis.listRuns(fullMask).forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
-            parts = splitByBlame(blame, fullMask);
-        }
-        return parts == null ? splitBlindly() : parts;
-    }
-
-    /** The blamed tests may be true only because of faults that the blamed run does not reach. */
-    private @Nullable List<Family> splitForTests(Blame blame) {
-        for (Counter counter : blame.counters) {
-            List<Family> parts = separateAdding(counter);
-            if (parts != null) {
-                return parts;
-            }
-        }
-        return divideRegion(fullMask);
+        return restricted;
     }
 
     /**
-     * Returns the analysis of subsets that may fail too, without as many pools and regions as possible, or else {@link #analysis}.
-     * The subsets are known to pass or fail, so dividing the faults that they lack would not decide the family.
+     * If the family is undecided without some factor too, no division of that factor decides it. So this divides a factor of the
+     * smallest undecided subfamily that it finds.
+     *
+     * @param analysis that of {@code family} for {@code classes}
      */
-    private Analysis findUndecidedSubsets(boolean hasPartialFailure) {
-        Advice advice = analysis.advice;
+    List<Family> divideUndecided(Family family, BitSet classes, Analysis analysis) {
+        List<Factor> open = listOpenFactors(family.factors());
+        List<Factor> candidates = new ArrayList<>(open);
+        family.factors().stream().filter(Factor::isFixed).forEach(candidates::add);
         Analysis smallest = analysis;
-        int droppedParts = 0;
-        for (int part = -1; part < family.regions().size(); part++) {
-            Family smaller = (advice.neededParts & Advice.getPartBit(part)) != 0
-                    ? null
-                    : dropPart(smallest.family, part, hasPartialFailure);
-            if (smaller != null) {
-                int mask = smaller.getFullMask();
-                int parts = droppedParts | Advice.getPartBit(part);
-                Analysis subsets =
-                        new Analysis(analysis.evaluator, smaller, each -> each == mask, advice.subsetHints.get(parts));
-                if (subsets.mayFailAfterNarrowing()) {
-                    smallest = subsets;
-                    droppedParts = parts;
-                    advice.subsetHints.put(parts, subsets.getHint());
-                } else if (smallest == analysis) {
-                    advice.neededParts |= Advice.getPartBit(part);
+        for (Factor candidate : candidates) {
+            if (open.size() > 1 || !open.contains(candidate)) {
+                List<Factor> factors = new ArrayList<>(smallest.factors());
+                factors.remove(candidate);
+                Analysis subfamily = analyzer.analyzeFactors(factors, classes, smallest.windows(), false);
+                if (subfamily.mayReachGoal()) {
+                    smallest = subfamily;
+                    open.remove(candidate);
                 }
             }
         }
-        return smallest;
+        Split split = chooseSplit(smallest, open);
+        if (smallest.factors().size() < family.factors().size()) {
+            memo.addDivision(smallest.factors(), classes.nextSetBit(0), split.factor, split.part);
+        }
+        return applySplit(family, split);
     }
 
-    /** Returns {@code larger} without its pools or a region of several faults, or null if that is not worth an analysis. */
-    private @Nullable Family dropPart(Family larger, int part, boolean hasPartialFailure) {
-        // With candidates that open many counters, evaluating the subsets costs more than it saves.
-        boolean isDropped = part < 0
-                ? !larger.pools().isEmpty()
-                : larger.getFaults(part).size > 1
-                        && (larger.pools().isEmpty() || (hasPartialFailure && analysis.hasFewOpenCounters()));
-        if (!isDropped) {
-            return null;
-        }
-        Family smaller = part < 0 ? larger.withPools(List.of()) : larger.withoutRegion(part);
-        return smaller.injected().length + smaller.pools().size() + smaller.getFullMask() == 0 ? null : smaller;
-    }
-
-    /** Returns null if nothing in {@code subsets} is worth dividing. */
-    private @Nullable List<Family> divideForSubsets(Analysis subsets) {
-        int mask = subsets.family.getFullMask();
-        List<Runs> failingSubsets = subsets.listFailing(mask);
-        Blame blame = new Blame(meter, family.classes());
-        failingSubsets.forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
-        List<Family> parts = PoolSplits.splitByBlame(family, blame);
-        parts = parts == null ? separateReached(failingSubsets) : parts;
-        if (parts != null) {
-            return parts;
-        }
-        for (List<Runs> runs : List.of(failingSubsets, subsets.listOthers(mask))) {
-            long[] classes = ClassSets.intersect(family.classes(), subsets.listClasses(runs));
-            if (classes != ClassSets.NONE && !ClassSets.containsAll(classes, family.classes())) {
-                return family.splitClasses(classes);
+    /** Divides the largest region with bits in {@code differingUsage}. A cause usually names the call that its fault has hit. */
+    List<Family> divideByCause(Family family, Analysis analysis, int differingUsage) {
+        for (Factor factor : listOpenFactors(family.factors())) {
+            if (analysis.regions().usesRegion(differingUsage, analysis.getRegion(factor))) {
+                int index = family.factors().indexOf(factor);
+                List<Family> parts = program.pathFaults.groupByCall(factor.faults()).stream()
+                        .map(group -> family.withFaults(index, group))
+                        .toList();
+                return parts.size() > 1 ? family.divideShare(parts) : applySplit(family, halveFactor(factor));
             }
         }
-        parts = blame.counters.isEmpty() ? separateReached(subsets.listOthers(mask)) : null;
-        if (parts != null) {
-            return parts;
+        return halveLargestFactor(family);
+    }
+
+    private Split chooseSplit(Analysis analysis, List<Factor> open) {
+        if (open.get(0).isPool()) {
+            return halveFactor(open.get(0));
         }
-        subsets.listOthers(mask).forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
-        return splitByBlame(blame, mask);
-    }
-
-    private Map<FaultRef, long[]> collectFaults(List<Runs> runs, int regionIndex, long[] counts) {
-        return FaultCollector.collectFaults(meter, runs, regionIndex, family.classes(), counts);
-    }
-
-    /** Drops the faults that no failing run reaches, and separates those that it reaches for different classes. */
-    private @Nullable List<Family> restrictToFailing() {
-        Family reduced = family;
-        for (int region = 0; region < family.regions().size(); region++) {
-            Map<FaultRef, long[]> reached = collectFaults(failing, region, Counts.NONE);
-            if (reached.isEmpty()) {
-                return List.of();
-            }
-            Map<Long, List<FaultRef>> groups = new LinkedHashMap<>();
-            reached.forEach((fault, classes) -> groups.computeIfAbsent(
-                            ClassSets.hashClasses(classes), absent -> new ArrayList<>())
-                    .add(fault));
-            if (family.regions().get(region).count() == 1
-                    && (groups.size() > 1
-                            || !ClassSets.containsAll(
-                                    reached.values().iterator().next(), family.classes()))) {
-                List<Family> parts = new ArrayList<>();
-                for (List<FaultRef> group : groups.values()) {
-                    parts.add(reduced.withFaults(region, PathTree.ofFaults(group))
-                            .withClasses(reached.getOrDefault(group.get(0), ClassSets.NONE)));
+        for (IntList slots : List.of(analysis.goalSlots(), analysis.otherSlots())) {
+            for (Factor factor : open) {
+                Split split =
+                        new Split(factor, createCollector(analysis, factor).collectFaults(slots));
+                if (split.isProper()) {
+                    return split;
                 }
-                return family.divideShare(parts);
-            } else if (reached.size() < family.getFaults(region).size) {
-                reduced = reduced.withFaults(region, PathTree.ofFaults(reached.keySet()));
             }
         }
-        return reduced.equals(family) ? null : List.of(reduced);
+        GoalTracer tracer = new GoalTracer(analyzer, analysis, false);
+        Split split = splitByCount(analysis, open, tracer.listThresholds());
+        if (split != null) {
+            return split;
+        }
+        split = splitByDelay(analysis, open, tracer.delays);
+        if (split != null) {
+            return split;
+        }
+        tracer.traceCounters();
+        split = separateLeads(analysis, open, tracer.additions);
+        if (split != null) {
+            return split;
+        }
+        split = splitByDelay(analysis, open, tracer.delays);
+        return split == null ? halveFactor(open.get(0)) : split;
     }
 
-    /** Separates the faults that {@code runs}, which have one mask, reach from the other faults of a region. */
-    private @Nullable List<Family> separateReached(List<Runs> runs) {
-        for (int region = 0; region < family.regions().size() && !runs.isEmpty(); region++) {
-            int size = family.getFaults(region).size;
-            if (Family.getCount(runs.get(0).mask, region) > 0 && size > 1) {
-                Map<FaultRef, long[]> reached = collectFaults(runs, region, Counts.NONE);
-                if (!reached.isEmpty() && reached.size() < size) {
-                    return family.splitRegion(region, PathTree.ofFaults(reached.keySet()));
+    /** Separates the faults that add the most to the counter of one of {@code thresholds}. Returns null if there are none. */
+    private @Nullable Split splitByCount(Analysis analysis, List<Factor> open, IntList thresholds) {
+        IntList roots = analysis.otherSlots().isEmpty() ? analysis.goalSlots() : analysis.otherSlots();
+        CounterBounds bounds = analyzer.counterBounds;
+        for (int threshold : thresholds) {
+            bounds.selectThreshold(threshold);
+            int maxCount = roots.intStream()
+                    .map(root -> bounds.getMaxCount(bounds.summarizeSlot(root)))
+                    .max()
+                    .orElse(0);
+            for (Factor factor : open) {
+                int baseUsage =
+                        analysis.regions().fullUsage - analysis.regions().getUnit(analysis.getRegion(factor));
+                int baseCount = analysis.partialSlots()
+                        .intStream()
+                        .filter(slot -> graph.getUsage(slot) == baseUsage && graph.getResult(slot) == ResultTable.PASS)
+                        .map(slot -> bounds.getMaxCount(bounds.summarizeSlot(slot)))
+                        .max()
+                        .orElse(0);
+                for (int slack = maxCount - baseCount - 1; slack >= 0; slack = slack == 0 ? -1 : slack / 2) {
+                    Split split = new Split(
+                            factor,
+                            createCollector(analysis, factor).collectAddingFaults(roots, bounds, maxCount - slack));
+                    if (split.isProper()) {
+                        return split;
+                    }
                 }
             }
         }
         return null;
     }
 
-    /** Separates the faults of a region that cause further additions to {@code counter}. */
-    private @Nullable List<Family> separateAdding(Counter counter) {
-        int baseMask = family.getCertainMask();
-        int baseCount = 0;
-        for (Runs runs : analysis.listRuns(baseMask)) {
-            baseCount = Math.max(baseCount, Counts.getMax(Counts.getRange(runs.counts, counter.index)));
-        }
-        long[] counts = {Counts.packRange(counter.index, baseCount + 1, Counts.SATURATED)};
-        for (int region = 0; region < family.regions().size(); region++) {
-            int size = family.getFaults(region).size;
-            if (size > 1) {
-                Map<FaultRef, long[]> adding =
-                        collectFaults(analysis.listRuns(baseMask + Family.getUnitMask(region)), region, counts);
-                if (!adding.isEmpty() && adding.size() < size) {
-                    return family.splitRegion(region, PathTree.ofFaults(adding.keySet()));
+    /** Separates the faults that delay one of {@code leads} the most. Returns null if there are none. */
+    private @Nullable Split splitByDelay(Analysis analysis, List<Factor> open, List<GoalTracer.Lead> leads) {
+        leads.sort(Comparator.comparingInt(lead -> lead.limitMs() - graph.getMaxMs(lead.slot())));
+        for (GoalTracer.Lead lead : leads.size() > MAX_LEAD_COUNT ? List.<GoalTracer.Lead>of() : leads) {
+            for (Factor factor : open) {
+                if (!analysis.regions().usesRegion(graph.getUsage(lead.slot()), analysis.getRegion(factor))) {
+                    continue;
+                }
+                FaultCollector collector = createCollector(analysis, factor);
+                int maxMs = graph.getMaxMs(lead.slot());
+                for (int slackMs = maxMs - lead.limitMs() - 1;
+                        slackMs >= 0;
+                        slackMs = slackMs == 0 ? -1 : slackMs / 2) {
+                    Split split = new Split(factor, collector.collectSlowFaults(lead, maxMs - slackMs));
+                    if (split.isProper()) {
+                        return split;
+                    }
                 }
             }
         }
         return null;
     }
 
-    private boolean isOpenAttribute(int variable) {
-        return index.isOpenAttribute(variable, family.classes());
-    }
-
-    /** Divides on the candidate, attribute test or region of {@code mask} that has the highest score. Returns null if there is none. */
-    private @Nullable List<Family> splitByBlame(Blame blame, int mask) {
-        List<Family> parts = PoolSplits.splitByBlame(family, blame);
-        if (parts != null) {
-            return parts;
-        }
-        int attribute = blame.chooseVariable(this::isOpenAttribute);
-        double bestScore = attribute < 0 ? -1 : blame.getScore(attribute);
-        int bestMask = 0;
-        for (int region = 0; region < family.regions().size(); region++) {
-            double score = family.regions().get(region).count() > 1 ? Double.MAX_VALUE : blame.regionScores[region];
-            if (Family.getCount(mask, region) > 0 && family.getFaults(region).size > 1 && score > bestScore) {
-                bestMask = Family.getUnitMask(region);
-                bestScore = score;
+    /** Separates the faults that the runs of {@code leads} reach. Returns null if those are none or all. */
+    private @Nullable Split separateLeads(Analysis analysis, List<Factor> open, List<GoalTracer.Lead> leads) {
+        for (Factor factor : open) {
+            FaultCollector collector = createCollector(analysis, factor);
+            Split split = new Split(
+                    factor,
+                    leads.stream()
+                            .map(lead -> collector.collectSlowFaults(lead, 0))
+                            .reduce(FaultTrie.EMPTY, FaultTrie::unite));
+            if (split.isProper()) {
+                return split;
             }
         }
-        parts = divideRegion(bestMask);
-        return parts == null && attribute >= 0 ? splitOnAttribute(attribute) : parts;
+        return null;
     }
 
-    private List<Family> splitOnAttribute(int variable) {
-        return family.splitClasses(index.trueClasses[variable]);
+    private FaultCollector createCollector(Analysis analysis, Factor factor) {
+        return new FaultCollector(program, graph, analysis.regions(), analysis.getRegion(factor), false);
     }
 
-    /** Divides a region of {@code mask} by its delays, or else halves the largest. Returns null if each has one fault. */
-    private @Nullable List<Family> divideRegion(int mask) {
-        for (int region = 0; region < family.regions().size(); region++) {
-            int size = family.getFaults(region).size;
-            if (Family.getCount(mask, region) > 0 && size > MAX_HALVED_SIZE && size < PathTree.UNBOUNDED) {
-                PathTree slow = DurationSplits.findSlowFaults(meter, failing, region, family.classes());
-                if (Math.min(slow.size, size - slow.size) > size / MIN_PART_DIVISOR) {
-                    return splitByDelay(region, slow);
-                }
-            }
-        }
-        return halveRegion(mask);
+    private Split halveFactor(Factor factor) {
+        return new Split(
+                factor,
+                factor.isPool()
+                        ? program.sharedFaults.findHalf(factor.faults())
+                        : factor.faults().findHalf());
     }
 
-    private List<Family> splitByDelay(int region, PathTree slow) {
-        return family.splitRegion(region, slow);
+    private static List<Family> applySplit(Family family, Split split) {
+        return family.splitFactor(family.factors().indexOf(split.factor), split.part);
     }
 
-    /** Halves the largest region of {@code mask}. Returns null if each has one fault. */
-    private @Nullable List<Family> halveRegion(int mask) {
-        int largest = -1;
-        int largestSize = 1;
-        for (int region = 0; region < family.regions().size(); region++) {
-            if (Family.getCount(mask, region) > 0 && family.getFaults(region).size > largestSize) {
-                largest = region;
-                largestSize = family.getFaults(region).size;
-            }
-        }
-        if (largest < 0) {
-            return null;
-        }
-        PathTree half = RegionSplits.findHalf(failing, largest);
-        return half != null
-                ? family.splitRegion(largest, half)
-                : List.of(family.withFaults(
-                        largest,
-                        PathTree.ofFaults(
-                                collectFaults(failing, largest, Counts.NONE).keySet())));
-    }
-
-    private List<Family> splitBlindly() {
-        List<Family> parts = divideRegion(fullMask);
-        if (parts != null) {
-            return parts;
-        }
-        return family.pools().isEmpty() ? deriveSet() : PoolSplits.halveLargest(family);
-    }
-
-    private List<Family> deriveSet() {
-        FaultSet faults = new FaultSet(family.listFactors().stream()
-                .map(factor -> index.toFault(factor.get(0)))
-                .toList());
-        listener.deriveSet(faults, BitSet.valueOf(family.classes()));
-        return List.of();
-    }
-
-    /** Requires that each run which reaches all faults fails. */
-    private List<Family> reportFamily() {
-        for (int region = 0; region < family.regions().size(); region++) {
-            if (!family.regions().get(region).isListed()) {
-                List<Family> parts = restrictToFailing();
-                parts = parts == null ? halveRegion(Family.getUnitMask(region)) : parts;
-                return parts == null ? List.of() : parts;
-            }
-        }
-        CauseFinder.Outcome outcome = new CauseFinder(index.graph.getResults(), meter, family.classes())
-                .findCause(analysis.wrapFailing(fullMask, family.classes()));
-        Cause cause = outcome.cause();
-        if (cause == null) {
-            SlowestCalls.Delay delay = outcome.delay();
-            List<Family> parts =
-                    delay == null ? null : delay.isTied() ? divideRegion(delay.mask()) : halveRegion(delay.mask());
-            return parts != null ? parts : splitByDifferences(outcome.differences(), delay == null);
-        }
-        ReachProof.Gap gap = ReachProof.findGap(analysis.evaluator, family);
-        if (gap != null) {
-            return splitByGap(gap);
-        }
-        reportProduct(cause);
-        return List.of();
-    }
-
-    private void reportProduct(Cause cause) {
-        known.visitMinimalParts(family.listFactors(), family.classes(), (factors, classes) -> {
-            factors.forEach(factor -> meter.addWork(factor.size()));
-            listener.acceptProduct(index.toFaults(factors), BitSet.valueOf(classes), cause);
-        });
-    }
-
-    private List<Family> splitByGap(ReachProof.Gap gap) {
-        List<Family> parts = restrictToFailing();
-        if (parts != null) {
-            return parts;
-        }
-        return gap.reached().isEmpty()
-                ? splitByDifferences(failing, true)
-                : family.splitRegion(gap.regionIndex(), gap.reached());
-    }
-
-    /** Divides a failing family so that the runs {@code differences} become more uniform. */
-    private List<Family> splitByDifferences(List<Runs> differences, boolean dividesRegions) {
-        if (!ClassSets.containsAll(family.classes(), analysis.family.classes())) {
-            return List.of(family);
-        }
-        for (Runs runs : differences) {
-            long[] selected = ClassSets.intersect(family.classes(), runs.classes);
-            if (selected != ClassSets.NONE && !ClassSets.containsAll(selected, family.classes())) {
-                return family.splitClasses(selected);
-            }
-        }
-        Blame blame = new Blame(meter, family.classes());
-        for (Runs runs : differences) {
-            List<Family> parts = dividesRegions ? divideRegion(runs.mask) : null;
-            if (parts != null) {
-                return parts;
-            } else if (blame.addRuns(runs, Preference.LONGEST).chooseVariable(this::isOpenAttribute) >= 0) {
-                break;
-            }
-        }
-        failing.forEach(runs -> blame.addRuns(runs, Preference.FEWEST_ASSUMPTIONS));
-        List<Family> parts = splitByBlame(blame, 0);
-        return parts == null ? splitBlindly() : parts;
+    /** Returns the factors that can be divided, the least precise one first. Pools precede regions. */
+    private List<Factor> listOpenFactors(List<Factor> factors) {
+        List<Factor> open = new ArrayList<>(factors);
+        open.removeIf(Factor::isFixed);
+        open.sort(Comparator.comparing(Factor::isPool)
+                .thenComparingInt(Factor::count)
+                .thenComparingDouble(factor ->
+                        factor.isPool() ? program.sharedFaults.countAttempts(factor.faults()) : factor.faults().size)
+                .reversed());
+        return open;
     }
 }

@@ -2,15 +2,17 @@ package org.ldfi.solver.guarded.family;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.ldfi.lineage.graph.Bits;
+import java.util.Map;
 import org.ldfi.lineage.graph.WorkMeter;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
+import org.ldfi.solver.guarded.family.Family.Factor;
 import org.ldfi.solver.guarded.proto.FamilyMessage;
 
 /**
@@ -19,18 +21,20 @@ import org.ldfi.solver.guarded.proto.FamilyMessage;
  * any division is sound. One thread uses an instance.
  */
 public final class FamilySearch {
-    /** A cached node takes about this much, with its counts and its part of the tables. */
-    private static final int BYTES_PER_NODE = 160;
+    /** The graphs of all threads together take at most this part of the heap. Their memo tables take less than that again. */
+    private static final int HEAP_DIVISOR = 4;
 
-    /** Each thread caches two generations of nodes. Together they take a third of the heap. */
-    private static final int HEAP_DIVISOR = 6;
+    /** In ints. A larger graph saves few evaluations, and leaves the processor's caches. */
+    private static final int MAX_GRAPH_SIZE = 16 << 20;
 
-    /** A larger cache gains little, and each collection would copy it. */
-    private static final long MAX_CACHED_NODE_COUNT = 400_000;
+    /** One analysis of a system with 5,000 injection points needs about a quarter of this. */
+    private static final int MIN_GRAPH_SIZE = 2 << 20;
 
-    private final GraphIndex index;
-    private final WorkMeter meter;
-    private final Evaluator evaluator;
+    /** Filling this many ints of the graph takes about one unit of a {@link WorkMeter}. */
+    private static final int INTS_PER_WORK_UNIT = 16;
+
+    private static final int WORK_PER_FAMILY = 50;
+    private static final long WORK_PER_REPORTED_FAULT = 4;
 
     /** Receives what a search finds. Classes are named by their index in the domain. */
     public interface Listener {
@@ -41,95 +45,155 @@ public final class FamilySearch {
         void deriveSet(FaultSet faults, BitSet classes);
     }
 
-    /** One evaluation is too large, and no division would help. Another method must list the sets. */
-    public static final class TooLargeException extends RuntimeException {
-        private static final long serialVersionUID = 1L;
+    private final Program program;
+    private final WorkMeter meter;
+    private final RunGraph graph;
+    private final Analyzer analyzer;
 
-        TooLargeException() {
-            super("the evaluation of a family without candidates exceeds its work limit", null, false, false);
-        }
-    }
-
-    /** @param hint from the family that this one is a part of */
-    record Task(Family family, Analysis.@Nullable Hint hint) {}
-
-    public FamilySearch(GraphIndex index, WorkMeter meter) {
-        this.index = index;
+    public FamilySearch(Program program, WorkMeter meter) {
+        this.program = program;
         this.meter = meter;
         Runtime runtime = Runtime.getRuntime();
-        long maxCachedCount = runtime.maxMemory() / HEAP_DIVISOR / runtime.availableProcessors() / BYTES_PER_NODE;
-        evaluator = new Evaluator(index, meter, Math.min(MAX_CACHED_NODE_COUNT, maxCachedCount));
+        long maxSize = runtime.maxMemory() / HEAP_DIVISOR / runtime.availableProcessors() / Integer.BYTES;
+        graph = new RunGraph((int) Math.max(MIN_GRAPH_SIZE, Math.min(MAX_GRAPH_SIZE, maxSize)));
+        analyzer = new Analyzer(program, graph);
     }
 
-    /** With {@code witnessed}, the search gives each set that may reach another hypothesis to {@link Listener#deriveSet}, and lists no failure. */
-    public void setGoal(@Nullable WitnessedHypotheses witnessed) {
-        evaluator.witnessed = witnessed;
+    /**
+     * Makes failures the goal.
+     *
+     * @param isDetermined whether it is known that no set of the size reaches a hypothesis
+     */
+    public void selectFailureGoal(boolean isDetermined) {
+        analyzer.seeksHypotheses = false;
+        analyzer.evaluator.ignoreHypotheses(isDetermined, null);
     }
 
-    /** Returns a family for each number of shared faults up to {@code maxSharedCount}, in sets of {@code size} faults. */
-    public List<FamilyMessage> listRoots(int size, int maxSharedCount, KnownFailures known) {
-        BitSet classes = new BitSet();
-        classes.set(0, index.classCount);
-        List<FamilyMessage> roots = new ArrayList<>();
-        for (int sharedCount = maxSharedCount; sharedCount >= 0; sharedCount--) {
-            List<Family.Region> regions =
-                    sharedCount == size ? List.of() : List.of(new Family.Region(index.pathFaults, size - sharedCount));
-            Family root = new Family(
-                            index.toClassSet(classes), new int[0], List.of(), regions, 1.0 / (maxSharedCount + 1))
-                    .withPools(List.of(new Family.Pool(Bits.listIndexes(index.sharedFaults), sharedCount)));
-            roots.add(FamilyCodec.encodeFamily(known.removeCompletions(root, -1)));
+    /** The search then gives each set that may reach another hypothesis to {@link Listener#deriveSet}, and lists no failure. */
+    public void selectHypothesisGoal(WitnessedHypotheses witnessed) {
+        analyzer.seeksHypotheses = true;
+        analyzer.evaluator.ignoreHypotheses(false, witnessed);
+    }
+
+    /** Returns a family for each number of shared faults in sets of {@code size} faults. */
+    public List<FamilyMessage> listRoots(int size) {
+        Family all = new Family(
+                List.of(),
+                program.getAllClasses(),
+                Windows.createUnbounded(program.thresholds.size()),
+                true,
+                -1,
+                List.of(),
+                1);
+        List<Family> roots = new ArrayList<>();
+        for (int sharedCount = size; sharedCount >= 0; sharedCount--) {
+            List<Factor> factors = new ArrayList<>(List.of(
+                    new Factor(program.sharedFaults.allFaults, sharedCount),
+                    new Factor(program.pathFaults.allFaults, size - sharedCount)));
+            factors.removeIf(factor -> factor.count() == 0);
+            roots.add(all.withFactors(factors));
         }
-        return roots;
+        return all.divideShare(roots).stream()
+                .map(root -> FamilyCodec.encodeFamily(root, program))
+                .toList();
     }
 
     /** Searches {@code families}, the last one first, and returns those that are left once {@code workLimit} is spent. */
     public List<FamilyMessage> searchFamilies(
-            List<FamilyMessage> families, KnownFailures known, long workLimit, Listener listener) {
-        Deque<Task> tasks = new ArrayDeque<>();
-        families.forEach(family -> tasks.addLast(new Task(FamilyCodec.decodeFamily(family), null)));
+            List<FamilyMessage> families, KnownSets known, long workLimit, Listener listener) {
+        Deque<Family> stack = new ArrayDeque<>();
+        families.forEach(family -> stack.addLast(FamilyCodec.decodeFamily(family, program, known.products)));
         long startCount = meter.getCount();
-        do {
-            tasks.addAll(visitFamily(tasks.removeLast(), known, listener));
-        } while (!tasks.isEmpty() && meter.getCount() - startCount < workLimit);
-        return tasks.stream().map(task -> FamilyCodec.encodeFamily(task.family)).toList();
+        while (!stack.isEmpty() && meter.getCount() - startCount <= workLimit) {
+            long startSize = graph.getAllocatedSize();
+            Family family = stack.removeLast();
+            stack.addAll(visitFamily(family, known, listener));
+            meter.addWork(WORK_PER_FAMILY
+                    + family.conflicts().size()
+                    + (graph.getAllocatedSize() - startSize) / INTS_PER_WORK_UNIT);
+        }
+        return stack.stream()
+                .map(family -> FamilyCodec.encodeFamily(family, program))
+                .toList();
     }
 
     /** Returns the parts of a family that are left to search. */
-    List<Task> visitFamily(Task task, KnownFailures known, Listener listener) {
-        meter.addWork(1);
-        Family family = known.removeFailingClasses(task.family);
-        if (family.isEmpty() || family.countMinCrashes(index::isCrash) > index.maxCrashes) {
+    private List<Family> visitFamily(Family family, KnownSets known, Listener listener) {
+        if (family.isEmpty() || countMinCrashes(family) > program.sharedFaults.maxCrashes) {
             return List.of();
+        } else if (!family.conflicts().isEmpty()) {
+            return ConflictResolver.resolveConflicts(family);
         }
-        Analysis.Hint hint = task.hint;
-        if (hint != null && hint.isCrowded(family)) {
-            return createTasks(family, PoolSplits.halveLargest(family), hint, known);
+        FamilyVisit visit = new FamilyVisit(analyzer, known.divisions, family);
+        List<Family> parts = visit.decideClasses();
+        visit.failingClasses.forEach((cause, classes) -> reportProducts(family, classes, cause, listener));
+        if (!visit.undecidedClasses.isEmpty()) {
+            List<Fault> faults = family.factors().stream()
+                    .flatMap(factor -> listFaults(factor.faults()).stream())
+                    .toList();
+            listener.deriveSet(new FaultSet(faults), visit.undecidedClasses);
         }
-        List<Family> parts;
-        try {
-            evaluator.cache.startFamily();
-            int fullMask = family.getFullMask();
-            Analysis analysis = new Analysis(evaluator, family, mask -> mask == fullMask, hint);
-            parts = new FamilyDivider(analysis, known, listener).divideFamily();
-            hint = analysis.getHint();
-        } catch (Evaluator.TooWideException exception) {
-            if (family.pools().isEmpty()) {
-                throw new TooLargeException();
-            }
-            Blame blame =
-                    new Blame(meter, family.classes()).addRuns(exception.runs, Blame.Preference.FEWEST_ASSUMPTIONS);
-            parts = PoolSplits.splitByBlame(family, blame);
-            parts = parts == null ? PoolSplits.halveLargest(family) : parts;
-        }
-        return createTasks(family, parts, hint, known);
+        return parts;
     }
 
-    private static List<Task> createTasks(
-            Family family, List<Family> parts, Analysis.@Nullable Hint hint, KnownFailures known) {
-        List<Task> tasks = new ArrayList<>();
-        for (Family part : parts) {
-            tasks.add(new Task(known.removeCompletions(part, family.injected().length), hint));
+    private int countMinCrashes(Family family) {
+        int count = 0;
+        for (Factor factor : family.factors()) {
+            count += factor.isPool()
+                    ? Math.max(0, factor.count() - program.sharedFaults.countOtherKinds(factor.faults()))
+                    : 0;
         }
-        return tasks;
+        return count;
+    }
+
+    /** Reports one product for each combination of faults that the same classes can reach. Requires fixed pools. */
+    private void reportProducts(Family family, BitSet classes, Cause cause, Listener listener) {
+        List<List<Fault>> fixed = new ArrayList<>();
+        List<Map<BitSet, List<Fault>>> regions = new ArrayList<>();
+        for (Factor factor : family.factors()) {
+            if (factor.isPool()) {
+                listFaults(factor.faults()).forEach(fault -> fixed.add(List.of(fault)));
+            } else {
+                Map<BitSet, List<Fault>> groups = new LinkedHashMap<>();
+                program.pathFaults
+                        .groupByClasses(factor.faults(), classes)
+                        .forEach((group, faults) -> groups.put(group, listFaults(faults)));
+                regions.add(groups);
+            }
+        }
+        reportCombinations(fixed, regions, classes, cause, listener);
+    }
+
+    private void reportCombinations(
+            List<List<Fault>> chosen,
+            List<Map<BitSet, List<Fault>>> regions,
+            BitSet classes,
+            Cause cause,
+            Listener listener) {
+        if (regions.isEmpty()) {
+            chosen.forEach(factor -> meter.addWork(WORK_PER_REPORTED_FAULT * factor.size()));
+            listener.acceptProduct(List.copyOf(chosen), classes, cause);
+            return;
+        }
+        regions.get(0).forEach((group, faults) -> {
+            if (group.intersects(classes)) {
+                chosen.add(faults);
+                reportCombinations(
+                        chosen,
+                        regions.subList(1, regions.size()),
+                        ClassSets.intersect(classes, group),
+                        cause,
+                        listener);
+                chosen.remove(chosen.size() - 1);
+            }
+        });
+    }
+
+    private List<Fault> listFaults(FaultTrie faults) {
+        return faults.holdsSharedFaults()
+                ? Arrays.stream(faults.names)
+                        .mapToObj(program.sharedFaults::getFault)
+                        .toList()
+                : program.pathFaults.listFaults(faults);
     }
 }

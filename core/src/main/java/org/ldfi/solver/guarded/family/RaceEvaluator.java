@@ -1,205 +1,256 @@
 package org.ldfi.solver.guarded.family;
 
+import static org.ldfi.solver.guarded.family.RunGraph.MAX_MS;
+import static org.ldfi.solver.guarded.family.RunGraph.START;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.ToIntFunction;
 import org.ldfi.lineage.graph.Derivation;
-import org.ldfi.lineage.graph.RaceTally;
-import org.ldfi.lineage.graph.ResultTable;
-import org.ldfi.model.SpanKind;
-import org.ldfi.solver.guarded.family.Runs.Operator;
-import org.ldfi.solver.guarded.family.Runs.Span;
+import org.ldfi.lineage.graph.Keys;
+import org.ldfi.lineage.graph.State;
+import org.ldfi.solver.guarded.family.Program.Node;
 
-/** The rule of {@link RaceTally}, applied to ranges of durations. It is exact if each range is one value. */
+/** Applies the rule of {@link org.ldfi.lineage.graph.RaceTally} to ranges of times, for the combinations of the slots of the branches. */
 final class RaceEvaluator {
-    /** The combinations of a race are exponential in its branches. A step allocates up to two nodes, so these take about 100 MB. */
-    private static final int MAX_STEP_COUNT = 400_000;
+    /** Past this many combinations, those with the same results are merged. */
+    private static final int MAX_SEPARATE_COUNT = 48;
 
-    private final ResultTable results;
+    /** @param rank the index of its result among the race's successes */
+    private record Success(int rank, int offsetMs, int minEndMs, int maxEndMs) {}
+
+    /**
+     * The runs of the branches that have started.
+     *
+     * @param failureResult that of the race if too few branches succeed, as far as these show
+     */
+    private record Combination(int slot, List<Success> successes, int failureResult) {}
+
     private final Evaluator evaluator;
+    private final RunGraph graph;
 
-    /** @param rank the index of the result among the race's successes, or -1 */
-    private record Started(SpanKind.Race.Branch branch, int result, int rank, Runs runs) {
-        long getMinEndMs() {
-            return Runs.addTimes(branch.offsetMs(), runs.minMs);
-        }
-
-        long getMaxEndMs() {
-            return Runs.addTimes(branch.offsetMs(), runs.maxMs);
-        }
-    }
-
-    RaceEvaluator(ResultTable results, Evaluator evaluator) {
-        this.results = results;
+    RaceEvaluator(Evaluator evaluator) {
         this.evaluator = evaluator;
+        graph = evaluator.graph;
     }
 
-    /** Adds the runs of a race to {@code ends}. */
-    void evaluateRace(SpanKind.Race kind, Function<SpanKind.Race.Branch, RunTable> evaluateBranch, RunTable ends) {
-        new Enumeration(kind, evaluateBranch, ends).startBranch(0, 0);
+    void evaluateRace(Frame frame) {
+        Shape.Race race = Objects.requireNonNull(frame.node.shape().race);
+        List<Combination> open = List.of(new Combination(START, List.of(), race.failureResult()));
+        for (int index = 0; index < race.branches().size() && !open.isEmpty(); index++) {
+            Shape.Branch branch = race.branches().get(index);
+            List<Combination> starting = new ArrayList<>();
+            for (Combination combination : open) {
+                if (countEarlySuccesses(combination, branch.offsetMs(), false) >= race.minSuccess()) {
+                    addSuccesses(frame, race, combination, index, branch.offsetMs());
+                }
+                if (countEarlySuccesses(combination, branch.offsetMs(), true) < race.minSuccess()) {
+                    starting.add(combination);
+                }
+            }
+            open = starting.isEmpty() ? starting : startBranch(frame, race, branch, starting);
+            open = open.size() > MAX_SEPARATE_COUNT ? mergeCombinations(open, branch.offsetMs()) : open;
+        }
+        for (Combination combination : open) {
+            if (combination.successes.size() >= race.minSuccess()) {
+                addSuccesses(frame, race, combination, race.branches().size(), MAX_MS);
+            } else {
+                int slot = combination.slot;
+                addEnd(
+                        frame,
+                        race.branches(),
+                        slot,
+                        combination.failureResult,
+                        graph.getMinMs(slot),
+                        graph.getMaxMs(slot));
+            }
+        }
     }
 
-    /** Visits each combination of the started branches' results. */
-    private final class Enumeration {
-        private final SpanKind.Race kind;
-        private final List<SpanKind.Race.Branch> branches;
-        private final Function<SpanKind.Race.Branch, RunTable> evaluateBranch;
-        private final @Nullable RunTable[] tables;
-        private final RunTable ends;
-        private final RunTable combinations = new RunTable(4);
-        private final List<Started> started = new ArrayList<>();
-        private int stepCount;
-
-        Enumeration(SpanKind.Race kind, Function<SpanKind.Race.Branch, RunTable> evaluateBranch, RunTable ends) {
-            this.kind = kind;
-            this.evaluateBranch = evaluateBranch;
-            this.ends = ends;
-            branches = RaceTally.sortBranches(kind);
-            tables = new RunTable[branches.size()];
+    /** Counts the successes that keep a branch from starting at {@code offsetMs}: those that certainly do, or those that may. */
+    private static int countEarlySuccesses(Combination combination, int offsetMs, boolean isCertain) {
+        if (offsetMs == 0 || offsetMs == MAX_MS) {
+            return offsetMs == 0 || isCertain ? 0 : combination.successes.size();
         }
+        int count = 0;
+        for (Success success : combination.successes) {
+            count += success.offsetMs < offsetMs && (isCertain ? success.maxEndMs : success.minEndMs) <= offsetMs
+                    ? 1
+                    : 0;
+        }
+        return count;
+    }
 
-        void startBranch(int position, int mask) {
-            if (position == branches.size()) {
-                finishRace(Derivation.NEVER_MS);
-                return;
-            }
-            SpanKind.Race.Branch branch = branches.get(position);
-            if (position > 0 && branch.offsetMs() > branches.get(position - 1).offsetMs()) {
-                if (findDecidingMs(false) <= branch.offsetMs()) {
-                    finishRace(branch.offsetMs());
+    private List<Combination> startBranch(
+            Frame frame, Shape.Race race, Shape.Branch branch, List<Combination> starting) {
+        List<Combination> started = new ArrayList<>();
+        int offsetMs = branch.offsetMs();
+        if (branch.childIndex() < 0) {
+            State source = Objects.requireNonNull(Objects.requireNonNull(frame.node.rule()).initialState);
+            if (!evaluator.isIgnored(source.getHypothesisKey(branch.guard()))) {
+                for (Combination previous : starting) {
+                    int slot = graph.createSlot(graph.getUsage(previous.slot) | RunGraph.HYPOTHESIS_BIT);
+                    graph.addOperation(
+                            slot, RunGraph.DETACHED, Shape.NO_ID, START, previous.slot, 0, 0, MAX_MS, MAX_MS);
+                    started.add(new Combination(slot, previous.successes, Derivation.UNKNOWN));
                 }
-                if (findDecidingMs(true) <= branch.offsetMs()) {
-                    return;
-                }
             }
-            RunTable table = tables[position];
-            if (table == null) {
-                table = evaluateBranch.apply(branch);
-                tables[position] = table;
-            }
-            for (int entry = 0; entry < table.size; entry++) {
-                countStep();
-                int result = table.getResult(entry);
-                if (evaluator.fitsRegions(mask + table.runs[entry].mask)) {
-                    int rank =
-                            result == Derivation.UNKNOWN ? -1 : kind.successes().indexOf(results.getName(result));
-                    started.add(new Started(branch, result, rank, table.runs[entry]));
-                    startBranch(position + 1, mask + table.runs[entry].mask);
-                    started.remove(started.size() - 1);
+            return started;
+        }
+        int commonUsage = frame.capacity;
+        for (Combination previous : starting) {
+            commonUsage = frame.regions.findCommonUsage(commonUsage, graph.getUsage(previous.slot));
+        }
+        Node child = frame.node.children()[branch.childIndex()];
+        int table =
+                evaluator.evaluateChild(frame, child, frame.tries, frame.capacity - commonUsage, offsetMs, offsetMs);
+        for (int index = 0; index < graph.getSlotCount(table); index++) {
+            int right = graph.getSlot(table, index);
+            for (Combination previous : starting) {
+                int label = frame.combineLabels(previous.slot, right);
+                if (label >= 0) {
+                    started.add(addBranch(race, branch, child.shape(), previous, right, label));
                 }
             }
         }
+        return started;
+    }
 
-        /** Returns the earliest or latest time at which enough of the started branches have succeeded. */
-        private long findDecidingMs(boolean isLatest) {
-            long[] endsMs = new long[started.size()];
-            int count = 0;
-            for (Started each : started) {
-                if (each.rank >= 0) {
-                    endsMs[count++] = isLatest ? each.getMaxEndMs() : each.getMinEndMs();
+    private Combination addBranch(
+            Shape.Race race, Shape.Branch branch, Shape child, Combination previous, int right, int label) {
+        int offsetMs = branch.offsetMs();
+        int result = graph.getResult(right);
+        int minEndMs = Math.min(MAX_MS, offsetMs + graph.getMinMs(right));
+        int maxEndMs = Math.min(MAX_MS, offsetMs + graph.getMaxMs(right));
+        int slot = graph.createSlot(label);
+        int minMs = Math.max(graph.getMinMs(previous.slot), minEndMs);
+        int maxMs = Math.max(graph.getMaxMs(previous.slot), maxEndMs);
+        graph.addOperation(slot, RunGraph.PARALLEL, child.id, previous.slot, right, offsetMs, 0, minMs, maxMs);
+        List<Success> successes = previous.successes;
+        if (result != Derivation.UNKNOWN && race.successes().contains(result)) {
+            successes = new ArrayList<>(successes);
+            successes.add(new Success(race.successes().indexOf(result), offsetMs, minEndMs, maxEndMs));
+        }
+        boolean decidesFailure = previous.failureResult != Derivation.UNKNOWN
+                && (result == Derivation.UNKNOWN || branch.isFailureSource());
+        return new Combination(slot, successes, decidesFailure ? result : previous.failureResult);
+    }
+
+    /** Merges the combinations whose successes differ only in their ends, and in offsets that precede all further branches. */
+    private List<Combination> mergeCombinations(List<Combination> combinations, int lastOffsetMs) {
+        Long2ObjectLinkedOpenHashMap<List<Combination>> groups = new Long2ObjectLinkedOpenHashMap<>();
+        for (Combination combination : combinations) {
+            long key = Keys.combine(graph.getLabel(combination.slot), combination.failureResult);
+            for (Success success : combination.successes) {
+                key += Keys.combine(success.rank, success.offsetMs == lastOffsetMs ? 1 : 0);
+            }
+            groups.computeIfAbsent(key, absent -> new ArrayList<>()).add(combination);
+        }
+        List<Combination> merged = new ArrayList<>();
+        for (List<Combination> group : groups.values()) {
+            int slot = graph.createSlot(graph.getLabel(group.get(0).slot));
+            List<Success> hull = sortSuccesses(group.get(0), lastOffsetMs);
+            for (Combination member : group) {
+                int minMs = graph.getMinMs(member.slot);
+                graph.addOperation(
+                        slot,
+                        RunGraph.PARALLEL,
+                        Shape.NO_ID,
+                        member.slot,
+                        START,
+                        0,
+                        0,
+                        minMs,
+                        graph.getMaxMs(member.slot));
+                List<Success> sorted = sortSuccesses(member, lastOffsetMs);
+                for (int index = 0; index < hull.size(); index++) {
+                    Success known = hull.get(index);
+                    Success added = sorted.get(index);
+                    hull.set(
+                            index,
+                            new Success(
+                                    known.rank,
+                                    known.offsetMs,
+                                    Math.min(known.minEndMs, added.minEndMs),
+                                    Math.max(known.maxEndMs, added.maxEndMs)));
                 }
             }
-            Arrays.sort(endsMs, 0, count);
-            return count < kind.minSuccess() ? Derivation.NEVER_MS : endsMs[kind.minSuccess() - 1];
+            merged.add(new Combination(slot, hull, group.get(0).failureResult));
         }
+        return merged;
+    }
 
-        /** Adds the runs in which exactly the branches {@link #started} start, and the race ends by {@code lastMs}. */
-        private void finishRace(long lastMs) {
-            long earliestMs = findDecidingMs(false);
-            if (earliestMs == Derivation.NEVER_MS) {
-                finishFailedRace();
-                return;
-            }
-            long lastOffsetMs = started.get(started.size() - 1).branch.offsetMs();
-            long latestMs = Math.min(lastMs, findDecidingMs(true));
-            for (Started winner : started) {
-                // The last branch starts only if those with smaller offsets have not ended the race by then.
-                boolean mayEndAtStart = winner.branch.offsetMs() == lastOffsetMs;
-                long fromMs =
-                        Math.max(Math.max(earliestMs, winner.getMinEndMs()), lastOffsetMs + (mayEndAtStart ? 0 : 1));
-                long toMs = Math.min(latestMs, winner.getMaxEndMs());
-                if (winner.rank >= 0 && fromMs <= toMs) {
-                    finishWonRace(winner, fromMs, toMs);
-                }
-            }
-        }
+    private static List<Success> sortSuccesses(Combination combination, int lastOffsetMs) {
+        List<Success> sorted = new ArrayList<>(combination.successes);
+        sorted.sort(Comparator.comparingInt(Success::rank)
+                .thenComparing(success -> success.offsetMs == lastOffsetMs)
+                .thenComparingInt(Success::maxEndMs));
+        return sorted;
+    }
 
-        private void finishWonRace(Started winner, long fromMs, long toMs) {
-            long offsetMs = winner.branch.offsetMs();
-            Runs joined = Span.selectRuns(null, 0, winner.runs, fromMs - offsetMs, toMs - offsetMs)
-                    .addDelays(offsetMs, 0);
-            int certainRank = winner.rank;
-            for (Started other : started) {
-                countStep();
-                if (!other.branch.equals(winner.branch)) {
-                    certainRank = other.getMaxEndMs() <= fromMs ? Math.max(certainRank, other.rank) : certainRank;
-                    long otherOffsetMs = other.branch.offsetMs();
-                    long minMs = other.rank >= 0 && kind.minSuccess() == 1 ? fromMs - otherOffsetMs : 0;
-                    joined = minMs > other.runs.maxMs
-                            ? null
-                            : evaluator.composeRuns(
-                                    Operator.PARALLEL,
-                                    joined,
-                                    Span.selectRuns(null, 0, other.runs, minMs, Derivation.NEVER_MS)
-                                            .detachOperand(otherOffsetMs, 0));
-                    if (joined == null) {
-                        return;
-                    }
-                }
-            }
-            for (int rank = certainRank; rank < kind.successes().size(); rank++) {
-                if (rank == certainRank || mayEndWithRank(rank, toMs)) {
-                    addEnd(results.getId(kind.successes().get(rank)), joined);
-                }
+    /** Adds the runs that succeed by {@code latestMs}, with the first {@code startedCount} branches. */
+    private void addSuccesses(Frame frame, Shape.Race race, Combination combination, int startedCount, int latestMs) {
+        // The race had not ended before its last branch started.
+        int minMs = Math.max(
+                findEndMs(race, combination, Success::minEndMs),
+                race.branches().get(startedCount - 1).offsetMs());
+        int maxMs = Math.min(findEndMs(race, combination, Success::maxEndMs), latestMs);
+        for (int rank = 0; minMs <= maxMs && rank < race.successes().size(); rank++) {
+            if (mayBeWorst(combination.successes, rank, race.minSuccess(), minMs, maxMs)) {
+                addEnd(
+                        frame,
+                        race.branches().subList(0, startedCount),
+                        combination.slot,
+                        race.successes().get(rank),
+                        minMs,
+                        maxMs);
             }
         }
+    }
 
-        private boolean mayEndWithRank(int rank, long lastMs) {
-            for (Started other : started) {
-                if (other.rank == rank && other.getMinEndMs() <= lastMs) {
-                    return true;
-                }
-            }
-            return false;
-        }
+    private static int findEndMs(Shape.Race race, Combination combination, ToIntFunction<Success> getEndMs) {
+        int[] endsMs = new int[combination.successes.size()];
+        Arrays.setAll(endsMs, index -> getEndMs.applyAsInt(combination.successes.get(index)));
+        Arrays.sort(endsMs);
+        return endsMs[race.minSuccess() - 1];
+    }
 
-        private void finishFailedRace() {
-            int result = kind.failureResult() == null ? Derivation.UNKNOWN : results.getId(kind.failureResult());
-            Runs joined = null;
-            for (Started each : started) {
-                countStep();
-                result = RaceTally.isFailureSource(kind, each.branch) ? each.result : result;
-                joined = evaluator.composeRuns(
-                        Operator.PARALLEL,
-                        joined,
-                        Span.wrapRuns(null, 0, each.runs).addDelays(each.branch.offsetMs(), 0));
-                if (joined == null) {
-                    return;
-                }
-            }
-            if (joined != null) {
-                addEnd(joined.minMs >= Derivation.NEVER_MS ? Derivation.UNKNOWN : result, joined);
+    /** Returns whether {@code rank} may be the worst among the successes that have ended when the race does. */
+    private static boolean mayBeWorst(List<Success> successes, int rank, int minSuccess, int minMs, int maxMs) {
+        boolean hasRank = false;
+        int count = 0;
+        for (Success success : successes) {
+            if (success.rank > rank && success.maxEndMs <= minMs && success.maxEndMs < MAX_MS) {
+                return false;
+            } else if (success.rank <= rank && success.minEndMs <= maxMs) {
+                hasRank |= success.rank == rank;
+                count++;
             }
         }
+        return hasRank && count >= minSuccess;
+    }
 
-        /** Counts one step against the limits of this race and of the whole evaluation. */
-        private void countStep() {
-            RunTable firstBranch = Objects.requireNonNull(tables[0]);
-            evaluator.checkWidth(RunTable.of(0, firstBranch.runs[0]));
-            if (++stepCount > MAX_STEP_COUNT) {
-                throw new Evaluator.TooWideException(combinations.size > 0 ? combinations : firstBranch);
-            }
+    private void addEnd(Frame frame, List<Shape.Branch> started, int slot, int result, int minMs, int maxMs) {
+        if (evaluator.countsMissedFaults) {
+            List<Shape> children = started.stream()
+                    .filter(branch -> branch.childIndex() >= 0)
+                    .map(branch -> frame.node.shape().children[branch.childIndex()])
+                    .toList();
+            frame.setSkippedChildren(children, name -> true);
         }
-
-        private void addEnd(int result, Runs runs) {
-            ends.addRuns(result, runs);
-            combinations.appendRuns(result, runs);
-            if (Integer.bitCount(combinations.size) == 1) {
-                evaluator.checkWidth(combinations);
-            }
-        }
+        frame.addEnd(
+                RunGraph.createLabel(result, graph.getLabel(slot)),
+                RunGraph.DETACHED,
+                Shape.NO_ID,
+                START,
+                slot,
+                0,
+                0,
+                minMs,
+                maxMs);
     }
 }

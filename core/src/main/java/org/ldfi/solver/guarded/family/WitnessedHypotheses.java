@@ -3,6 +3,9 @@ package org.ldfi.solver.guarded.family;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.ldfi.lineage.graph.Keys;
 import org.ldfi.lineage.graph.LineageGraph;
 import org.ldfi.lineage.graph.Rule;
@@ -15,15 +18,30 @@ public final class WitnessedHypotheses {
     private final LongSet keys = new LongOpenHashSet();
     private final long[] hashesByRule;
 
+    /** The rules that share their alternatives, and so their hypotheses. */
+    private final Map<Long, List<Rule>> rulesBySharedKey;
+
+    /** Hashes of the pairs of a rule and a hypothesis that {@link #hashesByRule} covers. */
+    private final LongSet markedPairs = new LongOpenHashSet();
+
     public WitnessedHypotheses(LineageGraph graph) {
         hashesByRule = new long[graph.getRules().size()];
+        rulesBySharedKey = graph.getRules().stream().collect(Collectors.groupingBy(WitnessedHypotheses::getSharedKey));
     }
 
-    /** Returns whether the hypothesis {@code key} of {@code rule} is new. */
+    private static long getSharedKey(Rule rule) {
+        return rule.initialState == null ? rule.key : rule.initialState.getHypothesisKey(0);
+    }
+
+    /** Returns whether the hypothesis {@code key} is new for {@code rule}. */
     public boolean addHypothesis(Rule rule, long key) {
-        boolean isNew = keys.add(key);
+        keys.add(key);
+        boolean isNew = markedPairs.add(Keys.combine(getSharedKey(rule), key));
         if (isNew) {
-            addToHashes(rule, Keys.combine(key, 0), new BitSet());
+            BitSet visited = new BitSet();
+            for (Rule sharing : rulesBySharedKey.getOrDefault(getSharedKey(rule), List.of())) {
+                addToHashes(sharing, Keys.combine(key, getSharedKey(rule)), visited);
+            }
         }
         return isNew;
     }

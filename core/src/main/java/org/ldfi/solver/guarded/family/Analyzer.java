@@ -1,0 +1,123 @@
+package org.ldfi.solver.guarded.family;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.ldfi.lineage.graph.ResultTable;
+import org.ldfi.lineage.graph.WorkMeter;
+
+/** Evaluates factors with ever narrower windows, until no run reaches the goal or the windows stay the same. One thread uses it. */
+final class Analyzer {
+    /** Each pass settles at least the next counter that opens. Past this many, a division costs less. */
+    private static final int MAX_PASS_COUNT = 24;
+
+    /** With more open windows, one traversal for all counters is tried before a summary for each. */
+    private static final int MAX_UNCOUNTED_WINDOW_COUNT = 24;
+
+    /** That traversal alone starts a new pass if it leaves less than this share of the windows. */
+    private static final double MAX_REMAINING_SHARE = 0.9;
+
+    /** With more open windows, only those that the goal depends on are narrowed. */
+    private static final int MAX_UNSELECTED_WINDOW_COUNT = 32;
+
+    final Evaluator evaluator;
+    final CounterBounds counterBounds;
+
+    /** Whether the goal is a hypothesis, and not a failure. */
+    boolean seeksHypotheses;
+
+    private final RunGraph graph;
+    private final MaxCounts maxCounts;
+
+    Analyzer(Program program, RunGraph graph) {
+        this.graph = graph;
+        evaluator = new Evaluator(program, graph);
+        maxCounts = new MaxCounts(program, graph);
+        counterBounds = new CounterBounds(program, graph);
+    }
+
+    /**
+     * The windows of the result hold for the subsets too, as those of a {@link Family} must.
+     *
+     * @param narrowsAll whether the windows that the goal does not depend on are narrowed however many they are
+     */
+    Analysis analyzeFactors(List<Family.Factor> factors, BitSet classes, Windows windows, boolean narrowsAll) {
+        return analyze(factors, classes, windows, false, narrowsAll);
+    }
+
+    /** The full usage of the result covers every set, whether or not its run reaches all its faults. Requires counts of 1. */
+    Analysis analyzeEverySet(List<Family.Factor> factors, BitSet classes, Windows windows) {
+        return analyze(factors, classes, windows, true, true);
+    }
+
+    private Analysis analyze(
+            List<Family.Factor> factors,
+            BitSet classes,
+            Windows initialWindows,
+            boolean countsMissedFaults,
+            boolean narrowsAll) {
+        WorkMeter.checkInterrupt();
+        List<Family.Factor> pools = new ArrayList<>();
+        List<Family.Factor> paths = new ArrayList<>();
+        factors.forEach(factor -> (factor.isPool() ? pools : paths).add(factor));
+        Regions regions = new Regions(paths);
+        evaluator.sharedFaults.selectPools(pools);
+        evaluator.selectClasses(classes);
+        evaluator.countsMissedFaults = countsMissedFaults;
+        Windows windows = initialWindows;
+        for (int pass = 1; ; pass++) {
+            Analysis analysis = evaluateOnce(factors, regions, windows);
+            if (!analysis.mayReachGoal() || pass == MAX_PASS_COUNT || windows.size() == 0) {
+                return analysis;
+            }
+            IntArrayList coveringSlots = new IntArrayList(analysis.goalSlots());
+            coveringSlots.addAll(analysis.otherSlots());
+            coveringSlots.addAll(countsMissedFaults ? IntList.of() : analysis.partialSlots());
+            windows = narrowWindows(analysis, coveringSlots, narrowsAll);
+            if (windows.hasSameFields(analysis.windows())) {
+                return analysis;
+            }
+        }
+    }
+
+    private Analysis evaluateOnce(List<Family.Factor> factors, Regions regions, Windows windows) {
+        int table = evaluator.evaluateRoot(regions, windows);
+        OrderCheck orderCheck = new OrderCheck(evaluator.program, graph, counterBounds);
+        IntArrayList goalSlots = new IntArrayList();
+        IntArrayList otherSlots = new IntArrayList();
+        IntArrayList partialSlots = new IntArrayList();
+        for (int index = 0; index < graph.getSlotCount(table); index++) {
+            int slot = graph.getSlot(table, index);
+            boolean isRefuted = windows.size() > 0
+                    && (orderCheck.contradictsFinalTest(slot) || (isGoal(slot) && orderCheck.hasUnmetNeed(slot)));
+            if (!isRefuted) {
+                (graph.getUsage(slot) != regions.fullUsage ? partialSlots : isGoal(slot) ? goalSlots : otherSlots)
+                        .add(slot);
+            }
+        }
+        return new Analysis(factors, regions, windows, orderCheck.metThresholds, goalSlots, otherSlots, partialSlots);
+    }
+
+    private Windows narrowWindows(Analysis analysis, IntList coveringSlots, boolean narrowsAll) {
+        Windows windows = analysis.windows();
+        if (windows.size() > MAX_UNCOUNTED_WINDOW_COUNT) {
+            windows = maxCounts.closeWindows(windows, coveringSlots);
+            if (windows.size() < MAX_REMAINING_SHARE * analysis.windows().size()) {
+                return windows;
+            }
+        }
+        IntPredicate isSelected = narrowsAll || windows.size() <= MAX_UNSELECTED_WINDOW_COUNT
+                ? threshold -> true
+                : new GoalTracer(this, analysis, analysis.otherSlots().isEmpty()).traceCounters()::contains;
+        return counterBounds.narrowWindows(windows, coveringSlots, isSelected);
+    }
+
+    private boolean isGoal(int slot) {
+        return seeksHypotheses
+                ? graph.reachesHypothesis(slot)
+                : !graph.reachesHypothesis(slot) && graph.getResult(slot) != ResultTable.PASS;
+    }
+}

@@ -1,0 +1,178 @@
+package org.ldfi.solver.guarded.family;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Cause;
+
+/**
+ * Decides one family for as many of its classes as it can. It evaluates a <em>cell</em> of classes as a whole, and halves an undecided
+ * cell on an attribute test. The faults are divided only once a single class is undecided, and then for all remaining classes together.
+ */
+final class FamilyVisit {
+    private record Cell(BitSet classes, Windows windows) {}
+
+    /** The classes for which every set is minimal and fails, by cause. */
+    final Map<Cause, BitSet> failingClasses = new LinkedHashMap<>();
+
+    /** The classes for which the ranges cannot decide the family's only set. */
+    final BitSet undecidedClasses = new BitSet();
+
+    private final Analyzer analyzer;
+    private final Program program;
+    private final FamilyJudge judge;
+    private final FamilyDivider divider;
+    private final Deque<Cell> cells = new ArrayDeque<>();
+
+    /** It has the classes that are not decided yet. */
+    private Family family;
+
+    FamilyVisit(Analyzer analyzer, DivisionMemo divisions, Family family) {
+        this.analyzer = analyzer;
+        this.family = family;
+        program = analyzer.evaluator.program;
+        judge = new FamilyJudge(analyzer);
+        divider = new FamilyDivider(analyzer, divisions);
+    }
+
+    /** Returns the parts that are left to search. */
+    List<Family> decideClasses() {
+        List<Family> parts = divider.divideWithoutAnalysis(family);
+        cells.push(new Cell(family.classes(), family.windows()));
+        boolean hadEmptyGraph = analyzer.evaluator.graph.isEmpty();
+        try {
+            while (parts == null && !cells.isEmpty()) {
+                parts = visitCell(cells.pop());
+            }
+        } catch (RunGraph.TooLargeException exception) {
+            analyzer.evaluator.clearTables();
+            if (!hadEmptyGraph) {
+                return List.of(family);
+            } else if (!family.isSingleSet()) {
+                return divider.halveLargestFactor(family);
+            }
+            undecidedClasses.or(family.classes());
+        }
+        return parts == null ? List.of() : parts;
+    }
+
+    /** Returns null unless the faults have been divided. */
+    private @Nullable List<Family> visitCell(Cell cell) {
+        if (analyzer.evaluator.graph.isNearlyFull()) {
+            analyzer.evaluator.clearTables();
+        }
+        boolean isLastCell = cells.isEmpty();
+        Analysis analysis = analyzer.analyzeFactors(
+                family.factors(),
+                cell.classes,
+                cell.windows,
+                isLastCell
+                        && family.hasNewPools()
+                        && family.factors().stream().allMatch(factor -> !factor.isPool() || factor.isFixed()));
+        if (isLastCell) {
+            family = family.withHints(analysis.windows(), family.sampleClass());
+        }
+        if (isLastCell && analysis.mayReachGoal()) {
+            Family restricted = divider.restrictToGoal(family, analysis);
+            if (!restricted.factors().equals(family.factors())) {
+                return List.of(restricted);
+            }
+        }
+        Decision decision = judge.decideFamily(family, cell.classes, analysis);
+        if (recordDecision(decision, cell.classes)) {
+            return null;
+        } else if (decision instanceof Decision.Division division) {
+            return division.parts();
+        }
+        IntList attributes = GoalTracer.rankAttributes(
+                analyzer,
+                getAnalysis(decision),
+                cell.classes,
+                decision instanceof Decision.VariousCauses various
+                        ? various.outcome().tiedSlots()
+                        : IntList.of());
+        if (attributes.isEmpty() && !hasSeveralAttempts()) {
+            decision = judge.decideFamily(
+                    family,
+                    cell.classes,
+                    analyzer.analyzeFactors(family.factors(), cell.classes, analysis.windows(), true));
+            return recordDecision(decision, cell.classes) ? null : divideFaults(decision, cell.classes);
+        } else if (attributes.isEmpty()) {
+            return divideFaults(decision, cell.classes);
+        }
+        BitSet remaining = cell.classes;
+        if (hasSeveralAttempts()) {
+            BitSet sample = ClassSets.ofClass(chooseSample(cell.classes, attributes));
+            Decision sampleDecision = judge.decideFamily(
+                    family, sample, analyzer.analyzeFactors(family.factors(), sample, analysis.windows(), false));
+            if (!recordDecision(sampleDecision, sample)) {
+                return divideFaults(sampleDecision, sample);
+            }
+            remaining = ClassSets.subtract(remaining, sample);
+        }
+        int attribute = attributes.getInt(0);
+        for (BitSet half : List.of(program.falseClasses[attribute], program.trueClasses[attribute])) {
+            if (remaining.intersects(half)) {
+                cells.push(new Cell(ClassSets.intersect(remaining, half), analysis.windows()));
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether {@code decision} settles {@code classes}. */
+    private boolean recordDecision(Decision decision, BitSet classes) {
+        if (decision instanceof Decision.Failure failure) {
+            failingClasses.merge(failure.cause(), classes, ClassSets::unite);
+        } else if (!(decision instanceof Decision.Pass)) {
+            return false;
+        }
+        family = family.withClasses(ClassSets.subtract(family.classes(), classes));
+        return true;
+    }
+
+    private static Analysis getAnalysis(Decision decision) {
+        return decision instanceof Decision.VariousCauses various
+                ? various.analysis()
+                : ((Decision.Undecided) decision).analysis();
+    }
+
+    private boolean hasSeveralAttempts() {
+        return family.factors().stream()
+                .anyMatch(factor -> factor.isPool() ? !factor.isFixed() : !factor.faults().hasOneAttempt);
+    }
+
+    /** Returns the class that was undecided before, or else one for which the most important attribute tests are true. */
+    private int chooseSample(BitSet classes, IntList attributes) {
+        if (family.sampleClass() >= 0 && classes.get(family.sampleClass())) {
+            return family.sampleClass();
+        }
+        BitSet candidates = (BitSet) classes.clone();
+        for (int attribute : attributes) {
+            if (candidates.intersects(program.trueClasses[attribute])) {
+                candidates.and(program.trueClasses[attribute]);
+            }
+        }
+        return candidates.nextSetBit(0);
+    }
+
+    /** Takes the decision for {@code classes}, which no attribute test tells apart. Returns null if the family has one set. */
+    private @Nullable List<Family> divideFaults(Decision decision, BitSet classes) {
+        if (decision instanceof Decision.Division division) {
+            return division.parts();
+        } else if (family.isSingleSet()) {
+            undecidedClasses.or(classes);
+            family = family.withClasses(ClassSets.subtract(family.classes(), classes));
+            return null;
+        }
+        family = family.withSampleClass(classes.nextSetBit(0));
+        return decision instanceof Decision.VariousCauses various
+                ? divider.divideByCause(
+                        family, various.analysis(), various.outcome().differingUsage())
+                : divider.divideUndecided(family, classes, getAnalysis(decision));
+    }
+}

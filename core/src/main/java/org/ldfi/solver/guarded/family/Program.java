@@ -1,0 +1,124 @@
+package org.ldfi.solver.guarded.family;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.FailurePath;
+import org.ldfi.lineage.graph.Bits;
+import org.ldfi.lineage.graph.Derivation;
+import org.ldfi.lineage.graph.LineageGraph;
+import org.ldfi.lineage.graph.ResultTable;
+import org.ldfi.lineage.graph.Rule;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.Request;
+import org.ldfi.model.SpanKind;
+
+/** One version of a lineage graph with its request classes, compiled for the {@link Evaluator}. All threads share it. */
+public final class Program {
+    /**
+     * A span at one position of the call tree.
+     *
+     * @param children one for each of {@link Shape#children}
+     * @param rule the span's own rule, or else the first one below it
+     * @param refusingFaults for an attempt, the variables of the faults that make its instance refuse it
+     * @param blockingFaults those that lose its request
+     */
+    record Node(
+            int id, Shape shape, Node[] children, @Nullable Rule rule, int[] refusingFaults, int[] blockingFaults) {}
+
+    /** A name in a {@link FaultTrie}. With the enclosing call in it, the ids of one handler's attempts are in program order. */
+    record AttemptName(String enclosingCall, String name) {}
+
+    /** What a counter test compares. */
+    record Threshold(int counterIndex, int atLeast, boolean isFinal) {}
+
+    final Node root;
+    final int nodeCount;
+    final Shape[] shapes;
+    final List<Threshold> thresholds;
+    final ResultTable results;
+    final int classCount;
+
+    /** By attribute test, the classes for which it is true and those for which it is false. */
+    final BitSet[] trueClasses;
+
+    final BitSet[] falseClasses;
+    final SharedFaults sharedFaults;
+    final PathFaults pathFaults;
+
+    /** By counter, a bit set of the ids of the shapes that add to it or test it before the final tests. */
+    final long[][] shapesByCounter;
+
+    /** The counters that have a test for zero. */
+    final BitSet guardedCounters = new BitSet();
+
+    private final boolean[] isFailureByResult;
+
+    /** @param requests one request of each class */
+    public Program(LineageGraph graph, FaultFilter filter, int maxCrashes, List<Request> requests) {
+        ProgramCompiler compiler = new ProgramCompiler(graph);
+        root = compiler.root;
+        nodeCount = compiler.nodes.size();
+        shapes = compiler.shapes.toArray(Shape[]::new);
+        thresholds = compiler.thresholds.getValues();
+        thresholds.stream()
+                .filter(threshold -> threshold.atLeast() == 1 && !threshold.isFinal())
+                .forEach(threshold -> guardedCounters.set(threshold.counterIndex()));
+        results = graph.getResults();
+        classCount = requests.size();
+        trueClasses = new BitSet[compiler.attributes.size()];
+        falseClasses = new BitSet[trueClasses.length];
+        for (int attribute = 0; attribute < trueClasses.length; attribute++) {
+            SpanKind.AttributeTest test = compiler.attributes.getValue(attribute);
+            trueClasses[attribute] = new BitSet();
+            IntStream.range(0, classCount)
+                    .filter(classIndex -> test.matches(requests.get(classIndex)))
+                    .forEach(trueClasses[attribute]::set);
+            falseClasses[attribute] = ClassSets.subtract(getAllClasses(), trueClasses[attribute]);
+        }
+        shapesByCounter = new long[graph.getCounters().size()][(shapes.length + Long.SIZE - 1) / Long.SIZE];
+        for (Shape shape : shapes) {
+            BitSet.valueOf(shape.counters).stream()
+                    .forEach(counter -> Bits.set(shapesByCounter[counter], shape.id, true));
+        }
+        isFailureByResult = new boolean[results.size()];
+        for (int result = 0; result < isFailureByResult.length; result++) {
+            isFailureByResult[result] = FailurePath.isFailure(results.getName(result));
+        }
+        sharedFaults = new SharedFaults(graph, filter, maxCrashes, compiler.nodes);
+        pathFaults = new PathFaults(root.shape(), compiler.names, filter, trueClasses, getAllClasses());
+    }
+
+    /** Returns whether the family search covers the graph. It needs rules that do not read durations, and one trie node for each path. */
+    public static boolean isSupported(LineageGraph graph, FaultFilter filter, int maxFaults) {
+        return !graph.hasOpaqueRule()
+                && !filter.hasMidRunCrash()
+                && maxFaults <= Regions.MAX_FAULT_COUNT
+                && graph.getResults().size() < RunGraph.MAX_RESULT_COUNT
+                && graph.getRpcNames().getValues().stream().noneMatch(name -> name.contains("/"));
+    }
+
+    BitSet getAllClasses() {
+        BitSet classes = new BitSet();
+        classes.set(0, classCount);
+        return classes;
+    }
+
+    /** Returns whether the tracer of causes takes {@code result} as a failure. */
+    boolean isFailure(int result) {
+        return result == Derivation.UNKNOWN || isFailureByResult[result];
+    }
+
+    /** Returns whether {@code shape} is a test that is false only while nothing has been added to a counter. */
+    boolean isZeroTest(Shape shape, int counterIndex) {
+        return shape.kind == Shape.Kind.COUNTER_TEST
+                && shape.subject != Shape.NO_ID
+                && thresholds.get(shape.subject).equals(new Threshold(counterIndex, 1, false));
+    }
+
+    /** Returns whether {@code classes} differ on an attribute test. */
+    boolean isOpenAttribute(int attribute, BitSet classes) {
+        return classes.intersects(trueClasses[attribute]) && classes.intersects(falseClasses[attribute]);
+    }
+}

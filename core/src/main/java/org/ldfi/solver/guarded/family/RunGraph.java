@@ -1,0 +1,387 @@
+package org.ldfi.solver.guarded.family;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The evaluations of one thread, as an expression graph in one array of ints. The collector never sees its nodes. A reference is an
+ * index into that array, and stays valid until {@link #clear}.
+ *
+ * <ul>
+ *   <li>A <em>slot</em> stands for some runs of a span, or of its first stages. They have one <em>label</em>: the result, whether they
+ *       have reached a hypothesis, and their {@linkplain Regions usage}. The slot has the range of their durations.
+ *   <li>An <em>operation</em> composes the runs of two slots. A slot is the union of its operations.
+ *   <li>A <em>table</em> lists the slots in which one span ends.
+ * </ul>
+ *
+ * <p>Times saturate at {@link #MAX_MS}. As an upper bound, that value means that there is none.
+ */
+final class RunGraph {
+    static final int MAX_MS = (1 << 29) - 1;
+    static final int MAX_RESULT_COUNT = (1 << 15) - 1;
+
+    /** The slot of the empty run. It also ends a list of operations. */
+    static final int START = 0;
+
+    static final int USAGE_MASK = (1 << 15) - 1;
+    static final int HYPOTHESIS_BIT = 1 << 15;
+
+    /** The right operand starts when the left one has ended, after the delay. The tail follows. */
+    static final int SEQUENCE = 0;
+
+    /** Both operands start together, the right one after the delay. */
+    static final int PARALLEL = 1;
+
+    /** The span ends with its timeout, and the right operand goes on. */
+    static final int LATE = 2;
+
+    /** The span's duration is not that of its right operand, if it has one. */
+    static final int DETACHED = 3;
+
+    /** A slot's flag: it is a result of a test that may also have the other result. */
+    static final int UNDECIDED = 1;
+
+    /** A slot's flag: its table has no slot with the same usage that fails if this one succeeds, or the reverse. */
+    static final int SOLE_OUTCOME = 2;
+
+    /** A slot's flag: some run has a failed attempt. */
+    static final int FAILED_ATTEMPT = 4;
+
+    private static final int SLOT_MIN = 0;
+    private static final int SLOT_MAX = 1;
+    private static final int SLOT_LABEL = 2;
+    private static final int SLOT_OPERATIONS = 3;
+    private static final int SLOT_FILTER = 4;
+    private static final int SLOT_FLAGS = 5;
+    private static final int SLOT_VALUES = 6;
+    private static final int SLOT_VALUE_COUNT = 7;
+    private static final int SLOT_SIZE = 8;
+
+    private static final int NEXT = 0;
+    private static final int KIND = 1;
+    private static final int SHAPE = 2;
+    private static final int LEFT = 3;
+    private static final int RIGHT = 4;
+    private static final int DELAY = 5;
+    private static final int TAIL = 6;
+    private static final int MIN = 7;
+    private static final int MAX = 8;
+    private static final int OPERATION_SIZE = 9;
+
+    /** A slot has a linked list of at most this many values. */
+    private static final int MAX_LISTED_VALUE_COUNT = 6;
+
+    private static final int TIMED_MEMO_CAPACITY = 1 << 14;
+    private static final int INITIAL_SIZE = 1 << 12;
+
+    /** One analysis needs more memory than its thread may use. */
+    static final class TooLargeException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+
+        TooLargeException() {
+            super("the evaluation of one family exceeds its memory limit", null, false, false);
+        }
+    }
+
+    /** The tables that do not depend on when their span starts, and the values that slots have no room for. */
+    final MemoTable memo;
+
+    /** The other tables. They are seldom needed for long, so this memo is small enough for the processor's cache. */
+    final MemoTable timedMemo = new MemoTable(TIMED_MEMO_CAPACITY);
+
+    /** The faults, by region, that the operations with this index plus one do not reach. */
+    private final List<FaultTrie[]> missedFaults = new ArrayList<>();
+
+    private final int maxSize;
+    private int[] memory = new int[INITIAL_SIZE];
+    private int size = SLOT_SIZE;
+    private long clearedSize;
+
+    /** @param maxSize in ints */
+    RunGraph(int maxSize) {
+        this.maxSize = maxSize;
+        memo = new MemoTable(maxSize / 32);
+    }
+
+    static int clampTime(long timeMs) {
+        return (int) Math.min(timeMs, MAX_MS);
+    }
+
+    static int createLabel(int result, int usageAndHypothesis) {
+        return (result + 1) << 16 | usageAndHypothesis;
+    }
+
+    /** Returns the number of ints that have ever been allocated, which measures the work. */
+    long getAllocatedSize() {
+        return clearedSize + size;
+    }
+
+    /** Returns whether the next analysis may lack memory unless the graph is cleared first. */
+    boolean isNearlyFull() {
+        return size > maxSize / 4 * 3;
+    }
+
+    boolean isEmpty() {
+        return size == SLOT_SIZE;
+    }
+
+    void clear() {
+        clearedSize += size;
+        size = SLOT_SIZE;
+        memo.clear();
+        timedMemo.clear();
+        missedFaults.clear();
+    }
+
+    /** Returns the start of {@code count} ints with any values. */
+    int allocate(int count) {
+        int start = size;
+        if (start + count > memory.length) {
+            if (start + count > maxSize) {
+                throw new TooLargeException();
+            }
+            memory = Arrays.copyOf(memory, (int) Math.min(maxSize, 4L * (start + count)));
+        }
+        size = start + count;
+        return start;
+    }
+
+    int read(int reference) {
+        return memory[reference];
+    }
+
+    void write(int reference, int value) {
+        memory[reference] = value;
+    }
+
+    void readRange(int reference, int[] destination, int start, int count) {
+        System.arraycopy(memory, reference, destination, start, count);
+    }
+
+    void writeRange(int reference, int[] source, int count) {
+        System.arraycopy(source, 0, memory, reference, count);
+    }
+
+    /** Returns a slot without runs. */
+    int createSlot(int label) {
+        int slot = allocate(SLOT_SIZE);
+        int[] fields = memory;
+        fields[slot + SLOT_MIN] = MAX_MS;
+        fields[slot + SLOT_MAX] = 0;
+        fields[slot + SLOT_LABEL] = label;
+        fields[slot + SLOT_OPERATIONS] = START;
+        fields[slot + SLOT_FILTER] = 0;
+        fields[slot + SLOT_FLAGS] = 0;
+        fields[slot + SLOT_VALUES] = 0;
+        fields[slot + SLOT_VALUE_COUNT] = 0;
+        return slot;
+    }
+
+    /** Returns the slot of a test or an addition. */
+    int createLeaf(int result, int filter, int flags) {
+        int slot = createSlot(createLabel(result, 0));
+        memory[slot + SLOT_MIN] = 0;
+        memory[slot + SLOT_FILTER] = filter;
+        memory[slot + SLOT_FLAGS] = flags;
+        return slot;
+    }
+
+    /**
+     * Adds runs to {@code slot}, whose durations are from {@code minMs} to {@code maxMs}.
+     *
+     * @param kind an operator, to which {@link #withFault} and {@link #withMissedFaults} may have added
+     * @param shapeId that of the child whose table holds {@code right}, or {@link Shape#NO_ID} if both operands are of this span
+     */
+    void addOperation(
+            int slot, int kind, int shapeId, int left, int right, int delayMs, int tailMs, int minMs, int maxMs) {
+        int operation = allocate(OPERATION_SIZE);
+        int[] fields = memory;
+        fields[operation + NEXT] = fields[slot + SLOT_OPERATIONS];
+        fields[operation + KIND] = kind;
+        fields[operation + SHAPE] = shapeId;
+        fields[operation + LEFT] = left;
+        fields[operation + RIGHT] = right;
+        fields[operation + DELAY] = delayMs;
+        fields[operation + TAIL] = tailMs;
+        fields[operation + MIN] = minMs;
+        fields[operation + MAX] = maxMs;
+        fields[slot + SLOT_OPERATIONS] = operation;
+        fields[slot + SLOT_MIN] = Math.min(fields[slot + SLOT_MIN], minMs);
+        fields[slot + SLOT_MAX] = Math.max(fields[slot + SLOT_MAX], maxMs);
+        fields[slot + SLOT_FILTER] |= fields[left + SLOT_FILTER] | fields[right + SLOT_FILTER];
+        fields[slot + SLOT_FLAGS] |= (fields[left + SLOT_FLAGS] | fields[right + SLOT_FLAGS]) & FAILED_ATTEMPT;
+    }
+
+    /** Returns the kind of an operation that reaches the fault {@code bit} of its attempt, which is in {@code region}. */
+    static int withFault(int operator, int bit, int region) {
+        return operator | bit << 2 | region << 4;
+    }
+
+    /** Returns the kind of an operation whose sets may hold one of {@code faultsByRegion}, although its runs do not reach them. */
+    int withMissedFaults(int kind, FaultTrie[] faultsByRegion) {
+        missedFaults.add(faultsByRegion);
+        return kind | missedFaults.size() << 7;
+    }
+
+    /** @param lastTestMs an upper bound on the time of each counter test in the span, or -1 if it has none */
+    int createTable(int[] slots, int count, int lastTestMs) {
+        int table = allocate(2 + count);
+        memory[table] = count;
+        memory[table + 1] = lastTestMs;
+        System.arraycopy(slots, 0, memory, table + 2, count);
+        return table;
+    }
+
+    int getSlotCount(int table) {
+        return memory[table];
+    }
+
+    int getLastTestMs(int table) {
+        return memory[table + 1];
+    }
+
+    int getSlot(int table, int index) {
+        return memory[table + 2 + index];
+    }
+
+    int getMinMs(int slot) {
+        return memory[slot + SLOT_MIN];
+    }
+
+    int getMaxMs(int slot) {
+        return memory[slot + SLOT_MAX];
+    }
+
+    int getLabel(int slot) {
+        return memory[slot + SLOT_LABEL];
+    }
+
+    int getResult(int slot) {
+        return (getLabel(slot) >> 16) - 1;
+    }
+
+    int getUsage(int slot) {
+        return getLabel(slot) & USAGE_MASK;
+    }
+
+    boolean reachesHypothesis(int slot) {
+        return (getLabel(slot) & HYPOTHESIS_BIT) != 0;
+    }
+
+    /** Returns a mask with bit {@code counterIndex % 32} for each addition and each true test in the slot's runs. */
+    int getCounterFilter(int slot) {
+        return memory[slot + SLOT_FILTER];
+    }
+
+    boolean hasFlag(int slot, int flag) {
+        return (memory[slot + SLOT_FLAGS] & flag) != 0;
+    }
+
+    void setFlag(int slot, int flag) {
+        memory[slot + SLOT_FLAGS] |= flag;
+    }
+
+    /** Returns the value that was stored in {@code slot} under {@code key}, or {@link MemoTable#ABSENT}. */
+    int findValue(int slot, int key) {
+        int[] fields = memory;
+        for (int entry = fields[slot + SLOT_VALUES]; entry != 0; entry = fields[entry + 2]) {
+            if (fields[entry] == key) {
+                return fields[entry + 1];
+            }
+        }
+        return fields[slot + SLOT_VALUE_COUNT] < MAX_LISTED_VALUE_COUNT
+                ? MemoTable.ABSENT
+                : memo.get(hashValueKey(slot, key));
+    }
+
+    void storeValue(int slot, int key, int value) {
+        if (memory[slot + SLOT_VALUE_COUNT] == MAX_LISTED_VALUE_COUNT) {
+            memo.put(hashValueKey(slot, key), value);
+            return;
+        }
+        int entry = allocate(3);
+        int[] fields = memory;
+        fields[entry] = key;
+        fields[entry + 1] = value;
+        fields[entry + 2] = fields[slot + SLOT_VALUES];
+        fields[slot + SLOT_VALUES] = entry;
+        fields[slot + SLOT_VALUE_COUNT]++;
+    }
+
+    private static long hashValueKey(int slot, int key) {
+        return HashCommon.murmurHash3(((long) slot << Integer.SIZE) + key);
+    }
+
+    int getFirstOperation(int slot) {
+        return memory[slot + SLOT_OPERATIONS];
+    }
+
+    int getNextOperation(int operation) {
+        return memory[operation + NEXT];
+    }
+
+    int getOperator(int operation) {
+        return memory[operation + KIND] & 3;
+    }
+
+    /** Returns the bit of the attempt's own fault that the operation reaches, or 0. */
+    int getFaultBit(int operation) {
+        return memory[operation + KIND] >> 2 & 3;
+    }
+
+    int getFaultRegion(int operation) {
+        return memory[operation + KIND] >> 4 & 7;
+    }
+
+    /** Returns the faults of {@code region} that the operation leaves unreached, relative to its handler. */
+    FaultTrie getMissedFaults(int operation, int region) {
+        int index = memory[operation + KIND] >>> 7;
+        return index == 0 ? FaultTrie.EMPTY : missedFaults.get(index - 1)[region];
+    }
+
+    int getShapeId(int operation) {
+        return memory[operation + SHAPE];
+    }
+
+    int getLeft(int operation) {
+        return memory[operation + LEFT];
+    }
+
+    int getRight(int operation) {
+        return memory[operation + RIGHT];
+    }
+
+    int getDelayMs(int operation) {
+        return memory[operation + DELAY];
+    }
+
+    int getTailMs(int operation) {
+        return memory[operation + TAIL];
+    }
+
+    int getOperationMinMs(int operation) {
+        return memory[operation + MIN];
+    }
+
+    int getOperationMaxMs(int operation) {
+        return memory[operation + MAX];
+    }
+
+    /** Returns the earliest start of the right operand, from the start of the operation. */
+    int getMinStartMs(int operation) {
+        return clampTime(
+                getDelayMs(operation) + (getOperator(operation) == SEQUENCE ? getMinMs(getLeft(operation)) : 0));
+    }
+
+    int getMaxStartMs(int operation) {
+        return clampTime(
+                getDelayMs(operation) + (getOperator(operation) == SEQUENCE ? getMaxMs(getLeft(operation)) : 0));
+    }
+
+    /** Returns the longest duration of the operand of a {@link #LATE} operation that would have been in time. */
+    int getLimitMs(int operation) {
+        return getOperationMinMs(operation) - 2 * getDelayMs(operation);
+    }
+}

@@ -1,0 +1,178 @@
+package org.ldfi.solver.guarded.family;
+
+import it.unimi.dsi.fastutil.ints.Int2LongRBTreeMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.ldfi.lineage.SpanNames;
+import org.ldfi.lineage.graph.Keys;
+import org.ldfi.lineage.graph.LineageGraph;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.solver.guarded.family.Program.Node;
+
+/**
+ * The faults in scope that can hit attempts on many paths, such as crashes. Each has a negative name. They are sorted into groups
+ * by kind and replica index, since the faults of one group never take down two replicas of a service. All threads share an instance.
+ */
+final class SharedFaults {
+    /** The nodes that one fault can change. Each has a hash of the attempts that the fault hits, relative to that node. */
+    record Footprint(int[] nodeIds, long[] hashes) {}
+
+    private record Entry(Fault fault, int variable, String group) {}
+
+    final FaultTrie allFaults;
+    final int variableCount;
+    final int maxCrashes;
+
+    private final List<Node> nodes;
+    private final List<Entry> entries = new ArrayList<>();
+    private final Map<Fault, Integer> namesByFault = new HashMap<>();
+
+    /** By variable, the ids of the attempts that it hits. */
+    private final IntArrayList[] attemptIds;
+
+    /** By node id, pairs of a parent's id and the node's index among that parent's children. */
+    private final IntArrayList[] parentLinks;
+
+    private final AtomicReferenceArray<Footprint> footprints;
+
+    SharedFaults(LineageGraph graph, FaultFilter filter, int maxCrashes, List<Node> nodes) {
+        this.nodes = nodes;
+        this.maxCrashes = maxCrashes;
+        variableCount = graph.getVariables().size();
+        attemptIds = new IntArrayList[variableCount];
+        Arrays.setAll(attemptIds, variable -> new IntArrayList(0));
+        parentLinks = new IntArrayList[nodes.size()];
+        Arrays.setAll(parentLinks, id -> new IntArrayList(2));
+        nodes.forEach(this::linkNode);
+        Predicate<Fault> isInScope = filter.toPredicate();
+        for (int variable = 0; variable < variableCount; variable++) {
+            if (graph.getVariables().get(variable) instanceof Fault fault
+                    && isInScope.test(fault)
+                    && !attemptIds[variable].isEmpty()) {
+                String subject = fault.subject();
+                String replica =
+                        subject.substring(SpanNames.getServiceName(subject).length());
+                entries.add(new Entry(fault, variable, fault.kind() + replica));
+            }
+        }
+        entries.sort(
+                Comparator.comparing(Entry::group).thenComparingInt(entry -> attemptIds[entry.variable].getInt(0)));
+        int[] names = IntStream.range(-entries.size(), 0).toArray();
+        FaultTrie[] leaves = new FaultTrie[names.length];
+        Arrays.fill(leaves, FaultTrie.ofBits(FaultTrie.REQUEST));
+        allFaults = FaultTrie.create(0, names, leaves, names.length);
+        Arrays.stream(names).forEach(name -> namesByFault.put(getFault(name), name));
+        footprints = new AtomicReferenceArray<>(names.length);
+    }
+
+    private void linkNode(Node node) {
+        Arrays.stream(node.refusingFaults()).forEach(variable -> attemptIds[variable].add(node.id()));
+        Arrays.stream(node.blockingFaults()).forEach(variable -> attemptIds[variable].add(node.id()));
+        for (int index = 0; index < node.children().length; index++) {
+            if (!node.children()[index].shape().isLeaf()) {
+                parentLinks[node.children()[index].id()].add(node.id());
+                parentLinks[node.children()[index].id()].add(index);
+            }
+        }
+    }
+
+    Fault getFault(int name) {
+        return getEntry(name).fault;
+    }
+
+    int getVariable(int name) {
+        return getEntry(name).variable;
+    }
+
+    /** Returns an empty trie if no attempt of the graph meets {@code fault}. */
+    FaultTrie toTrie(Fault fault) {
+        Integer name = namesByFault.get(fault);
+        return name == null ? FaultTrie.EMPTY : FaultTrie.ofChild(name, FaultTrie.ofBits(FaultTrie.REQUEST));
+    }
+
+    /** Returns the number of faults of {@code pool} that are no crashes. */
+    int countOtherKinds(FaultTrie pool) {
+        return (int) Arrays.stream(pool.names)
+                .filter(name -> !getFault(name).kind().isCrash())
+                .count();
+    }
+
+    boolean holdsOneGroup(FaultTrie pool) {
+        return areInOneGroup(pool.names[0], pool.names[pool.names.length - 1]);
+    }
+
+    /** Returns the number of attempts that the faults of {@code pool} hit. */
+    int countAttempts(FaultTrie pool) {
+        return Arrays.stream(pool.names).map(this::countAttempts).sum();
+    }
+
+    /** Returns the first group of {@code pool} if it has several, and otherwise the faults that hit about half of its attempts. */
+    FaultTrie findHalf(FaultTrie pool) {
+        int count = 1;
+        if (holdsOneGroup(pool)) {
+            int remainder = countAttempts(pool) - 2 * countAttempts(pool.names[0]);
+            while (count + 1 < pool.names.length && remainder >= countAttempts(pool.names[count])) {
+                remainder -= 2 * countAttempts(pool.names[count++]);
+            }
+        } else {
+            while (areInOneGroup(pool.names[0], pool.names[count])) {
+                count++;
+            }
+        }
+        return pool.selectChildren(0, count);
+    }
+
+    /** Threads that race compute equal values. */
+    Footprint getFootprint(int name) {
+        Footprint footprint = footprints.get(~name);
+        if (footprint == null) {
+            footprint = computeFootprint(getVariable(name));
+            footprints.set(~name, footprint);
+        }
+        return footprint;
+    }
+
+    /** A node's id is below those of its parents, so the least pending node has all terms of its hash. */
+    private Footprint computeFootprint(int variable) {
+        Int2LongRBTreeMap pending = new Int2LongRBTreeMap();
+        for (int id : attemptIds[variable]) {
+            boolean isRefused = Arrays.stream(nodes.get(id).refusingFaults()).anyMatch(each -> each == variable);
+            pending.put(id, isRefused ? 1 : 2);
+        }
+        IntArrayList nodeIds = new IntArrayList();
+        LongArrayList hashes = new LongArrayList();
+        while (!pending.isEmpty()) {
+            int id = pending.firstIntKey();
+            long hash = Keys.combine(pending.remove(id), -1);
+            nodeIds.add(id);
+            hashes.add(hash);
+            IntArrayList links = parentLinks[id];
+            for (int index = 0; index < links.size(); index += 2) {
+                pending.addTo(links.getInt(index), Keys.combine(hash, links.getInt(index + 1)));
+            }
+        }
+        return new Footprint(nodeIds.toIntArray(), hashes.toLongArray());
+    }
+
+    private int countAttempts(int name) {
+        return attemptIds[getVariable(name)].size();
+    }
+
+    private boolean areInOneGroup(int firstName, int secondName) {
+        return getEntry(firstName).group.equals(getEntry(secondName).group);
+    }
+
+    private Entry getEntry(int name) {
+        return entries.get(name + entries.size());
+    }
+}

@@ -1,0 +1,44 @@
+package org.ldfi.solver.guarded.family;
+
+import java.util.Arrays;
+
+/**
+ * For each threshold of a counter that may be reached, when that can happen. A test is true only after {@code earliestMs}, and false only
+ * until {@code latestMs}. The tests of the other thresholds are false.
+ *
+ * <p>A window counts from the start of the span at {@code depth}, above which each run has at most one span that uses the counter. So a
+ * delay that precedes all its additions and tests does not widen it.
+ *
+ * @param fields {@link #FIELD_COUNT} for each window
+ */
+record Windows(int[] fields) {
+    static final int THRESHOLD = 0;
+    static final int EARLIEST_MS = 1;
+    static final int LATEST_MS = 2;
+    static final int DEPTH = 3;
+    static final int FIELD_COUNT = 4;
+
+    /** A time before all tests, and one after them. */
+    static final int ALWAYS = -1;
+
+    static final int NEVER = Integer.MAX_VALUE;
+
+    /** Returns the windows with which every test can have both results. */
+    static Windows createUnbounded(int thresholdCount) {
+        int[] fields = new int[FIELD_COUNT * thresholdCount];
+        for (int threshold = 0; threshold < thresholdCount; threshold++) {
+            fields[FIELD_COUNT * threshold + THRESHOLD] = threshold;
+            fields[FIELD_COUNT * threshold + EARLIEST_MS] = ALWAYS;
+            fields[FIELD_COUNT * threshold + LATEST_MS] = NEVER;
+        }
+        return new Windows(fields);
+    }
+
+    int size() {
+        return fields.length / FIELD_COUNT;
+    }
+
+    boolean hasSameFields(Windows other) {
+        return Arrays.equals(fields, other.fields);
+    }
+}
