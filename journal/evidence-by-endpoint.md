@@ -95,3 +95,44 @@ the cost of a further seed, and are no bound. In a cold campaign the same runs a
 
 `EndpointBehaviorTest` checks on 100 random meshes, across three seeds, that the emulator's traces give each of these keys one value. With the instance in
 the rule, they contradict each other.
+
+## How the search uses it
+
+| option | decision |
+| --- | --- |
+| Key the graph's rules by endpoint, and look routes up while deriving | Every method of the solver would have to know routes. Not built. |
+| Copy each alternative into the rules whose routes are known (`RuleSharing`) | **Chosen.** A copy has the key that a run would give it, so the solver is unchanged and each trace checks it. Independent attempts unfold into a tree again, so a rule takes at most 2,048 copies. |
+
+Hypotheses that one run would settle have one key, so they get one witness. The baseline's facts enter the same tables, and need no mechanism of their own.
+
+`CampaignBenchmark examples/playback.yaml --injection-only`, in lock step on 200 workers at the full price. Each row is one run on 3 busy cores, so the CPU times are rough.
+Every completed answer equals the expected one. "Flat" is `--flat-attempts`. A batch is a wave of the workers, and its time leaves out the solver.
+
+| attempts | promises | rounds | batches | experiments | s of batches | solver CPU s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Nested | none | 7 | 7 | 1,028 | 282 | 84 |
+| Nested | both, with a key for each hypothesis of each path | 6 | 6 | 888 | 245 | 55 |
+| Nested | both, with shared keys | 6 | 7 | 964 | 281 | 37 |
+| Flat | none | 14 | 14 | 1,724 | 594 | 452 |
+| Flat | `endpoint_behavior` | 8 | 8 | 1,095 | 352 | 202 |
+| Flat | `independent_attempts` | 7 | 7 | 1,028 | 316 | 76 |
+| Flat | both | 6 | 7 | 950 | 307 | 42 |
+| Nested, after a change to five services, with the baseline's digests | both | 3 | 3 | 508 | 127 | 10 |
+
+Shared keys save solver time, and no run. The seventh batch is a few runs of round 5 that did not fit beside its confirmations; `ldfi run` shows no such delay.
+There, with `--no-probes`, the cold campaign took 265 s in 6 rounds, and the changed one 129 s in 3, each once.
+
+### What failed
+
+- **A wrong answer from a stale key.** A hypothesis changes its key when its alternative becomes known and only its route is missing. The cached bounds kept
+  the old key, so the search for the new one found nothing and a size was complete too early. `RulePromisesTest` showed it; the rule now counts as changed.
+- **Counting the wave again before it is filled,** to avoid the seventh batch, changed nothing.
+- **No guesses in the first round** would keep a warm start as small as a cold one. The digests are unknown until that round ends, and the sets that lose
+  their evidence need a wave anyway, so the round still fills the workers once. Its results are 77 MB, against 8 MB for the whole cold campaign.
+
+### Not done
+
+- The tail: rounds 5 and 6 hold 125 and 15 packs. The depth of playback.yaml is 5.
+- Planning a wave from the old lineage of a changed service. The second round repeats the experiments that first showed it, and at most one wave of them.
+- Sharing between flows, and between the classes of untraced requests.
+- A false promise that no run exposes stays unseen. After one that is exposed, the campaign continues with the whole-run search, not with unshared rules.
