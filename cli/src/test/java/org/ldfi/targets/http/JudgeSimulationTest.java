@@ -3,6 +3,7 @@ package org.ldfi.targets.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.lineage.CheckedEvidence;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.lineage.InjectionPoints;
@@ -74,6 +76,26 @@ class JudgeSimulationTest {
                 .as("%s gave %s", spec, result)
                 .isNotEmpty()
                 .allMatch(fault -> fault.getRealService().equals("store"));
+    }
+
+    /** If all requests without faults are alike, only a new process gets a delayed request. */
+    @Test
+    @ExpectedFailure
+    void aMarkDownThatNeedsAnEarlierSuccessIsTestedInAStatefulSystem() throws TargetException {
+        Duration second = Duration.ofSeconds(1);
+        SystemSpec spec = new SystemSpec(
+                1,
+                SystemSpec.Behavior.RARE_FAILURE_AFTER_MARK_DOWN,
+                true,
+                2,
+                second,
+                second.multipliedBy(2),
+                second,
+                0,
+                false,
+                false);
+
+        assertThat(runCampaign(spec).failuresByFault()).isNotEmpty();
     }
 
     @Test

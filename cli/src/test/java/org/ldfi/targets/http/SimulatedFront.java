@@ -19,6 +19,7 @@ final class SimulatedFront {
     private int requestCount;
     private int failureCount;
     private long breakerEndNanos;
+    private Long lastSuccessNanos;
     private int missedHealthCheckCount;
 
     SimulatedFront(SimulatedSystem system, SystemSpec spec) {
@@ -82,6 +83,9 @@ final class SimulatedFront {
                 missedHealthCheckCount < 3
                         ? callStore(context) || callService("backup.0", "/item", context)
                         : callService("backup.0", "/snapshot", context) && isCorrect;
+            case RARE_FAILURE_AFTER_MARK_DOWN ->
+                !isMarkedDown(context)
+                        || (callService("backup.0", "/snapshot", context) && (isCorrect || ++failureCount % 5 != 0));
             case RANDOM_FAILURE -> callStore(context) || isCorrect || system.random.nextInt(3) > 0;
         };
     }
@@ -108,6 +112,13 @@ final class SimulatedFront {
             }
         }
         return true;
+    }
+
+    /** Only requests observe the store, and only one that was up can be marked down. */
+    private boolean isMarkedDown(String context) {
+        lastSuccessNanos = callStore(context) ? Long.valueOf(system.time.getNanos()) : lastSuccessNanos;
+        return lastSuccessNanos != null
+                && system.time.getNanos() - lastSuccessNanos > spec.lateWindow().toNanos() * 9 / 10;
     }
 
     private boolean callStore(String context) {

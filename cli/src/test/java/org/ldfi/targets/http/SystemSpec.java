@@ -41,6 +41,7 @@ record SystemSpec(
         UNTRACED_FALLBACK(true),
         LATE_UNTRACED_FALLBACK(true),
         FALLBACK_AFTER_HEALTH_CHECKS(false),
+        RARE_FAILURE_AFTER_MARK_DOWN(true),
         RANDOM_FAILURE(true);
 
         final boolean isStateless;
@@ -55,6 +56,9 @@ record SystemSpec(
         SplittableRandom random = new SplittableRandom(seed);
         Behavior behavior = Behavior.values()[Math.floorMod(seed, Behavior.values().length)];
         int windowMs = random.nextInt(1500, 4000);
+        int cacheReplicaCount = random.nextInt(3);
+        // JudgeSimulationTest has the known issue of such a system without the declaration.
+        boolean needsUsedProcess = behavior == Behavior.RARE_FAILURE_AFTER_MARK_DOWN && cacheReplicaCount < 2;
         return new SystemSpec(
                 seed,
                 behavior,
@@ -63,9 +67,9 @@ record SystemSpec(
                 Duration.ofMillis(random.nextInt(10, windowMs * 3 / 4)),
                 Duration.ofMillis(windowMs),
                 Duration.ofMillis(random.nextInt(100, 2000)),
-                random.nextInt(3),
+                cacheReplicaCount,
                 random.nextInt(4) == 0,
-                behavior.isStateless && random.nextBoolean());
+                behavior.isStateless && (random.nextBoolean() || needsUsedProcess));
     }
 
     int getStoreReplicaCount() {

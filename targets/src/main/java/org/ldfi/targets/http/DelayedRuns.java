@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
@@ -72,6 +73,24 @@ final class DelayedRuns {
             }
         }
         return !coverage.recurringPoints().containsAll(points);
+    }
+
+    /** Returns whether the latest delayed run in the phase of {@code watch} has made a call that most of its passes lack, and so have hardly tested. */
+    boolean hasUnrepeatedCall(Watch watch) {
+        Observation run =
+                getCoverage(watch.trial().experiment()).latestRunsByPhase().get(watch.phase());
+        long windowNanos = watch.trial().bed().file.timing().lateWindow().toNanos();
+        return Stream.ofNullable(run)
+                .flatMap(Observation::streamCalls)
+                .filter(call -> call.startNanos() >= windowNanos)
+                .anyMatch(call -> 2 * countRunsWithCall(watch.passes(), call.callName())
+                        < watch.passes().size());
+    }
+
+    private static long countRunsWithCall(List<Observation> runs, String callName) {
+        return runs.stream()
+                .filter(run -> run.streamCalls().map(Call::callName).anyMatch(callName::equals))
+                .count();
     }
 
     Coverage getCoverage(Experiment experiment) {

@@ -145,9 +145,13 @@ final class LateWorkWatch {
                             .toList())));
             LateFailure held = chooseFailure(
                     failures.stream().filter(failure -> failure.watch().mode() != RunMode.JUDGED));
-            if (held == null && needsRepeatedRequests(trial)) {
+            if (held == null && needsRepeatedRequests(trial, watches.apply(RunMode.DELAYED))) {
                 held = chooseFailure(performWatches(
-                        trial, watches.apply(RunMode.REPEATED).limit(1).toList())
+                        trial,
+                        watches.apply(RunMode.REPEATED)
+                                .sorted(Comparator.comparing(watch -> !delayedRuns.hasUnrepeatedCall(watch)))
+                                .limit(1)
+                                .toList())
                         .stream());
             }
             if (held != null
@@ -197,12 +201,13 @@ final class LateWorkWatch {
      * Returns whether the delayed requests of {@code trial} have made other calls, so that its repeats have not tested their code. Neither
      * {@code reset} nor a check can run between requests while the faults last, so those requests must be independent.
      */
-    private boolean needsRepeatedRequests(Trial trial) {
+    private boolean needsRepeatedRequests(Trial trial, Stream<Watch> watches) {
         return hasOnlyInstanceFaults(trial)
-                && !delayedRuns
-                        .getCoverage(trial.experiment())
-                        .recurringPoints()
-                        .isEmpty()
+                && (!delayedRuns
+                                .getCoverage(trial.experiment())
+                                .recurringPoints()
+                                .isEmpty()
+                        || watches.anyMatch(delayedRuns::hasUnrepeatedCall))
                 && bed.file.repeatCount() > 1
                 && bed.file.commands().reset() == null
                 && (bed.file.expectation().command() == null || bed.file.usesRunId());

@@ -98,6 +98,11 @@ final class WatchGroup {
         CopyDriver driver = new CopyDriver(watch.trial(), watch.baseline(), lease);
         if (index == 0) {
             driver.restartInPhase(watch.phase(), isWholeSystem || watch.mode() == RunMode.REPEATED);
+            if ((watch.mode() == RunMode.DELAYED || watch.mode() == RunMode.REPEATED)
+                    && !driver.hasRestartableState()) {
+                // Such a process may be new or used, and a new one may not yet track the health of its callees.
+                driver.executeRun(FaultSet.EMPTY, RunMode.PROBING);
+            }
             lease.copy().discardIdleMessages();
             isIsolated = driver.isIsolated();
             isAlone = watches.size() == 1 && isIsolated;
