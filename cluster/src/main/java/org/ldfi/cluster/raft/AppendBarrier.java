@@ -28,6 +28,7 @@ import org.ldfi.campaign.Futures;
  * <p>When it installs a snapshot, it drops the queued writes and never completes their futures
  * ({@code SegmentedRaftLogWorker.syncWithSnapshot}). Their replies fail here, since every later reply would wait for them.
  */
+@SuppressWarnings("CollectionUndefinedEquality") // A CompletableFuture equals only itself.
 final class AppendBarrier implements InvocationHandler {
     private final RaftServer server;
     private final Set<CompletableFuture<?>> pendingReplies = ConcurrentHashMap.newKeySet();
