@@ -156,9 +156,10 @@ final class RunCommand extends Subcommand {
                         getErr());
                 try (notice) {
                     pin.ifPresent(build -> build.writePin(stateDirectory));
-                    writer.recordRun(ResultLocation.EMBEDDED_LOG);
                     try (EmbeddedCluster cluster =
                             EmbeddedCluster.open(stateDirectory, workerCount, pinnedTarget -> targets)) {
+                        // A log that cannot be opened outdates no report.
+                        writer.recordRun(ResultLocation.EMBEDDED_LOG);
                         exportFromEmbedded(
                                 new CampaignClient(cluster.getClient()),
                                 withStoredKey(definition, writer),

@@ -64,6 +64,21 @@ class InterruptedRunsTest {
     }
 
     @Test
+    void aResumeThatCannotOpenItsLogKeepsTheReports() throws IOException {
+        CampaignResult earlier = runCampaign(5);
+        byte[] log = Files.readAllBytes(output.resolve("state/log"));
+        log[log.length / 2] ^= 1;
+        Files.write(output.resolve("state/log"), log);
+
+        runLdfi("run", EXAMPLE, "--max-faults", 1, "--search", "whole-run", "-o", output)
+                .assertExitCode(ExitCode.BAD_INPUT);
+
+        assertThat(output.resolve("report.html")).isNotEmptyFile();
+        runLdfi("report", output).assertExitCode(ExitCode.FINDINGS);
+        assertThat(CampaignDirectory.open(output).readResult()).isEqualTo(earlier);
+    }
+
+    @Test
     @Timeout(300)
     void reportsShowAStoredFailureThatIsNoFindingYet() throws Exception {
         TargetSpec spec = TargetSpec.MeshText.read(EXAMPLE);
