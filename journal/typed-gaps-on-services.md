@@ -15,5 +15,5 @@ The rejected options below were rejected by reasoning. No cost was measured.
 
 - The search for periodic calls was expected to give a finding in a system that is wrongly declared `stateless`. It found the call, but the fault fired in none of
   132 runs, until the [baseline began with a restart](bugs/periodic-call-missed.md).
-- The expected failure for a late call during a check could not be kept. Its call waited for the check to begin, so no run could tell it from one that the check causes.
-  A timer now sends it.
+- The expected failure for a late call during a check could not be made to pass. Its call waits for the check to begin, so no run can tell it from one that the check causes.
+  It stays, beside a passing test in which a timer sends the call.

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
@@ -290,6 +291,13 @@ class HttpRepeatsIT extends HttpTargetTestBase {
     @Test
     void anUntracedCallDuringACheckWithoutAProxyIsMissingEvidence() throws Exception {
         assertThat(runWithUntracedCallDuringCheck("A_UPSTREAM_URL").reason()).endsWith("a.post.audit");
+    }
+
+    /** The call waits for the check, so it looks like one that the check causes. */
+    @Test
+    @ExpectedFailure
+    void anUntracedCallThatWaitsForACheckThroughAProxyIsMissingEvidence() throws Exception {
+        assertThat(runWithUntracedCallDuringCheck("A_URL").reason()).endsWith("a.post.audit");
     }
 
     /** A timer sends the call. A check that begins earlier lasts until the call has ended. */
