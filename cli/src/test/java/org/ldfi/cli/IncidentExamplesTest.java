@@ -50,6 +50,25 @@ class IncidentExamplesTest {
                 .assertExitCode(ExitCode.OK);
     }
 
+    /** Only the failures of the inner call exceed the bound too, so no problem of its caller has their result. */
+    @Test
+    void aFailureThatAlsoExceedsABoundIsReportedWhereItOccurs() throws IOException {
+        Path mesh = Files.writeString(directory.resolve("mesh.yaml"), """
+                version: 2
+                entry: {call: web.page, attempts: 2, timeout_ms: 300}
+                expect: {max_attempts: {idx: 5}}
+                services:
+                  web: {replicas: 2, endpoints: {page: {steps: [{call: search.q, attempts: 3, timeout_ms: 80}]}}}
+                  search: {replicas: 3, endpoints: {q: {steps: [{call: idx.get, attempts: 2, timeout_ms: 20}]}}}
+                  idx: {replicas: 2, endpoints: {get: {latency_ms: 3}}}
+                """);
+
+        assertThat(runLdfi("run", mesh, "--output", directory.resolve("output"))
+                        .assertExitCode(ExitCode.FINDINGS)
+                        .out())
+                .contains("the call idx.get of search fails (max_attempts exceeded");
+    }
+
     @Test
     void socketMeshGivesTheEvidenceOfTheEmulator() {
         Path mesh = getExample("quorum-in-two-zones");

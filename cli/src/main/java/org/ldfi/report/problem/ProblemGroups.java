@@ -34,6 +34,9 @@ public final class ProblemGroups {
     /** For a service whose problem the change in its only caller removes too, that caller. */
     private final Map<String, String> coveringCallersByService = new HashMap<>();
 
+    /** A caller covers a finding only if it has one of its own with the same result. */
+    private final Set<ProblemKey> ownKeys = new HashSet<>();
+
     /** @param calls every call that the target can make, or none if some are unknown */
     public ProblemGroups(List<FindingRecord> findings, List<CallSite> calls) {
         allFindings = findings;
@@ -43,6 +46,9 @@ public final class ProblemGroups {
             Cause cause = finding.cause();
             ProblemKey key = ProblemKey.of(ExceededMaximum.removeCounter(cause));
             ownKeysByFindingId.put(finding.id(), key);
+            if (!isOwnCounterProblem(finding)) {
+                ownKeys.add(key);
+            }
             if (key.kind() == ProblemKind.UNHANDLED_CALLS) {
                 callNamesByService
                         .computeIfAbsent(cause.service(), absent -> new HashSet<>())
@@ -194,15 +200,19 @@ public final class ProblemGroups {
     }
 
     ProblemKey getKey(FindingRecord finding) {
-        // An exceeded maximum is a problem of its own, unless another finding reports that counter.
-        if (ExceededMaximum.findCounter(finding.cause().mechanism()).isPresent()
-                && findCounterFinding(finding, allFindings).isEmpty()) {
+        if (isOwnCounterProblem(finding)) {
             return ProblemKey.of(finding.cause());
         }
         ProblemKey key = getOwnKey(finding);
-        return key.kind() == ProblemKind.UNHANDLED_CALLS
-                ? ProblemKey.ofCalls(findCoveringService(key.service())).withResult(key.result())
-                : key;
+        ProblemKey covering =
+                ProblemKey.ofCalls(findCoveringService(key.service())).withResult(key.result());
+        return key.kind() == ProblemKind.UNHANDLED_CALLS && ownKeys.contains(covering) ? covering : key;
+    }
+
+    /** An exceeded maximum is a problem of its own, unless another finding reports that counter. */
+    private boolean isOwnCounterProblem(FindingRecord finding) {
+        return ExceededMaximum.findCounter(finding.cause().mechanism()).isPresent()
+                && findCounterFinding(finding, allFindings).isEmpty();
     }
 
     private String findCoveringService(String service) {
