@@ -1,7 +1,7 @@
 package org.ldfi.importer;
 
 import java.util.Locale;
-import org.apache.commons.lang3.StringUtils;
+import org.apache.commons.lang3.Strings;
 import org.ldfi.mesh.Result;
 
 /** How a span ended. */
@@ -45,10 +45,10 @@ enum SpanOutcome {
                         + span.findTag(TraceSpan.ERROR_TAG)
                         + span.findTag("otel.status_description"))
                 .toLowerCase(Locale.ROOT);
-        if (StringUtils.containsAny(cause, "timeout", "timed out", "timedout", "deadline")) {
+        if (Strings.CS.containsAny(cause, "timeout", "timed out", "timedout", "deadline")) {
             return TIMEOUT;
         }
-        return StringUtils.containsAny(cause, "connect", "refused", "unavailable", "econn") ? UNAVAILABLE : ERROR;
+        return Strings.CS.containsAny(cause, "connect", "refused", "unavailable", "econn") ? UNAVAILABLE : ERROR;
     }
 
     private static SpanOutcome classifyHttpStatus(String status) {
