@@ -1,0 +1,90 @@
+package org.ldfi.benchmarks;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.ldfi.differential.ParallelCampaign;
+import org.ldfi.differential.TaskExecutor;
+import org.ldfi.differential.TaskQueue;
+import org.ldfi.model.Target;
+import org.ldfi.solver.ExperimentPrice;
+import org.ldfi.solver.Search;
+import org.ldfi.solver.SearchWorker;
+import org.ldfi.solver.Task;
+import org.ldfi.solver.TaskResult;
+
+/**
+ * Runs a search on a simulated clock. An experiment holds a worker for its full price, and a solver job for a multiple of its CPU time.
+ * The workers share one lineage and its caches, and messages take no time, so a cluster is somewhat slower.
+ */
+final class ClockedCampaign {
+    /** A task that has held a worker from {@code startMs} to {@code endMs}. */
+    record Execution(Task task, TaskResult result, long startMs, long endMs, long cpuNanos) {}
+
+    /** Workers get tasks at multiples of this interval, so that several tasks execute at once. */
+    private static final long TICK_MS = 100;
+
+    private final Search search;
+    private final Target target;
+    private final double jobTimeFactor;
+    private final SearchWorker worker;
+    private final TaskQueue queue = new TaskQueue();
+    private final PriorityQueue<Execution> executions = new PriorityQueue<>(Comparator.comparingLong(Execution::endMs)
+            .thenComparingLong(execution -> execution.task().id()));
+    private long nowMs;
+
+    /** @param jobTimeFactor the simulated time of a job divided by its CPU time. With 0 the outcome is deterministic. */
+    ClockedCampaign(Search search, Target target, double jobTimeFactor) {
+        this.search = search;
+        this.target = target;
+        this.jobTimeFactor = jobTimeFactor;
+        worker = new SearchWorker(search.getOptions());
+    }
+
+    /** Runs until the search stops or the clock passes {@code maxDurationMs}. {@code observer} is called after each result. */
+    void runToEnd(int threadCount, long maxDurationMs, Consumer<Execution> observer) {
+        ExecutorService executor = Executors.newFixedThreadPool(threadCount);
+        search.setTaskListener(queue);
+        try {
+            while (search.getStatus() == Search.Status.RUNNING && nowMs <= maxDurationMs) {
+                startTasks(executor);
+                nowMs = (executions.element().endMs() + TICK_MS - 1) / TICK_MS * TICK_MS;
+                while (!executions.isEmpty() && executions.element().endMs() <= nowMs) {
+                    Execution execution = executions.remove();
+                    search.applyResult(execution.result());
+                    observer.accept(execution);
+                }
+                executions.removeIf(execution -> execution.task() instanceof Task.Solve
+                        && search.findOpenTask(execution.task().id()) == null);
+            }
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    private void startTasks(ExecutorService executor) {
+        int version = worker.getLineageVersion();
+        worker.mergeDeltas(version, search.getDeltas(version, search.getLineageVersion()));
+        List<CompletableFuture<Execution>> started = new ArrayList<>();
+        while (!queue.isEmpty()
+                && executions.size() + started.size() < search.getOptions().workerCount()) {
+            Task task = queue.takeFirst();
+            started.add(CompletableFuture.supplyAsync(() -> executeTask(task), executor));
+        }
+        started.forEach(future -> executions.add(future.join()));
+    }
+
+    private Execution executeTask(Task task) {
+        long startNanos = ParallelCampaign.getThreadCpuNanos();
+        TaskResult result = TaskExecutor.executeTask(worker, () -> target, task, ExperimentPrice.FULL_DELAY_MS);
+        long cpuNanos = ParallelCampaign.getThreadCpuNanos() - startNanos;
+        long durationMs =
+                result instanceof TaskResult.Ran ran ? ran.elapsedMs() : Math.round(jobTimeFactor * cpuNanos / 1e6);
+        return new Execution(task, result, nowMs, nowMs + durationMs, cpuNanos);
+    }
+}
