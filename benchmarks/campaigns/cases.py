@@ -46,6 +46,9 @@ class Case:
     background_options: str | None = None
     # The live heap of the nodes is measured after each of these numbers of campaigns.
     heap_sample_counts: tuple[int, ...] = ()
+    # The target is this command, followed by the mesh file, instead of the emulator.
+    serve_command: str | None = None
+    logs_timeline: bool = False
 
 
 MAIN = Case("--experiment-delay 36s", 1200)

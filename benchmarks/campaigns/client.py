@@ -2,6 +2,7 @@
 
 import json
 import os
+import shlex
 import shutil
 import threading
 import time
@@ -29,6 +30,12 @@ class Client:
     cluster_directory: Path
     data_directory: Path
     log_directory: Path
+
+    def register_targets(self) -> None:
+        for mesh_file in self.mesh_files if self.case.serve_command else []:
+            command = f"{self.case.serve_command} {shlex.quote(str(mesh_file))}"
+            options = ["--dir", self.cluster_directory, "--name", mesh_file.stem, "--target-command", command]
+            self.build.run_command("cluster", "register-target", *options)
 
     def prepare_cluster(self) -> int:
         """Returns the number of live workers, which is less than the case's only after the timeout."""
@@ -76,7 +83,9 @@ class Client:
         return self.mesh_files[index % len(self.mesh_files)]
 
     def _run_campaign(self, index: int) -> dict[str, Any]:
-        arguments = ["run", self._get_mesh_file(index), *self.case.options.split()]
+        mesh_file = self._get_mesh_file(index)
+        target = f"--target={mesh_file.stem}" if self.case.serve_command else mesh_file
+        arguments = ["run", target, *self.case.options.split()]
         arguments += ["--output", self.data_directory / str(index)]
         arguments += ["--baseline", self.baseline_directory / str(index)] if self.baseline_directory else []
         arguments += ["--max-duration", f"{self.case.max_duration_s}s"]

@@ -38,6 +38,8 @@ def parse_arguments() -> argparse.Namespace:
         "--mesh", nargs="+", type=Path, metavar="FILE", help="replaces the cases' mesh; campaigns take them in turn"
     )
     parser.add_argument("--options", default="", help="further options of `ldfi run`, as --options='--max-faults 2'")
+    parser.add_argument("--serve", metavar="COMMAND", help="on a cluster, the target is `COMMAND MESH`")
+    parser.add_argument("--timeline", action="store_true", help="the nodes log what timeline.py reads")
     parser.add_argument("--save", type=Path, metavar="DIR", help="keeps a build's last campaign N as DIR/BUILD/N")
     parser.add_argument("--baseline", type=Path, metavar="DIR", help="campaign N starts warm from DIR/BUILD/N")
     parser.add_argument("--workers", type=int, help="replaces the worker count of the cases on a cluster")
@@ -51,6 +53,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.host not in arguments.hosts:
         parser.error(f"--host {arguments.host} is not among --hosts")
+    if arguments.serve and not all(CASES[name].worker_count for name in arguments.cases):
+        parser.error("--serve needs cases on a cluster; time_campaigns.py has it for embedded campaigns")
     if len(arguments.hosts) > 1 and not arguments.cluster:
         parser.error("several --hosts need --cluster")
     if arguments.host == arguments.hosts[0]:
@@ -96,6 +100,8 @@ class Driver:
             slot_count=self._arguments.slots or case.slot_count,
             options=merge_options(case.options, self._arguments.options),
             max_duration_s=self._arguments.max_duration_s or case.max_duration_s,
+            serve_command=self._arguments.serve,
+            logs_timeline=self._arguments.timeline,
         )
         run_id = f"{self._barrier.wait_for_hosts():.3f}"
         record: dict[str, Any] = dict(run_id=run_id, case=case_name, build=build.name)
@@ -127,6 +133,7 @@ class Driver:
 
     def _run_on_cluster(self, client: Client) -> dict[str, Any]:
         figures: dict[str, Any] = {}
+        client.register_targets()
         nodes = LocalNodes(client.build, client.case, self._placement, client.data_directory, client.log_directory)
         try:
             if self._is_client:

@@ -17,6 +17,7 @@ from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
 
+import timeline_log
 from build import Build
 from cases import Case, Disturbance
 
@@ -104,6 +105,10 @@ class LocalNodes:
         self._worker_indexes = placement.list_worker_indexes(case.worker_count)
         for index in self._worker_indexes:
             self.workers[index] = self._start_worker(index)
+        if case.logs_timeline:
+            role = "workers" if self.workers else "coordinators"
+            arguments = (log_directory / f"host-{placement.host}.log", role, self._finished)
+            threading.Thread(target=timeline_log.write_host_samples, args=arguments, daemon=True).start()
 
     def list_by_role(self) -> dict[str, list[Node]]:
         return {"coordinator": list(self.coordinators.values()), "worker": list(self.workers.values())}
@@ -149,6 +154,8 @@ class LocalNodes:
 
     def _start_node(self, role: str, name: str, java_options: str, *options: object) -> Node:
         arguments = [role, "--dir", self._cluster_directory, "--name", name, "--data-dir", self._data_directory / name]
+        if self._case.logs_timeline:
+            java_options += f" {timeline_log.JAVA_OPTIONS}"
         return Node(self._build, [*arguments, *options], java_options, self._log_directory / f"{name}.log")
 
     def _read_sent_bytes(self, name: str) -> dict[str, float]:

@@ -177,6 +177,11 @@ public final class Search {
         return tasks.findOpenTask(taskId);
     }
 
+    /** Returns the round of the experiment {@code taskId}. */
+    public int getRound(long taskId) {
+        return tasks.getRound(taskId);
+    }
+
     /** Returns the number of deltas. */
     public int getLineageVersion() {
         return host.getDeltas().size();

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.Timeline;
 import org.ldfi.campaign.state.Campaign;
 import org.ldfi.campaign.state.FailureWitnesses;
 import org.ldfi.model.Experiment;
@@ -109,6 +110,7 @@ final class CampaignQueue implements TaskListener {
 
     @Override
     public void onTaskOpened(Task task) {
+        Timeline.recordStep("opened", campaign.getId(), task.id(), () -> Timeline.describeTask(search, task));
         TaskEntry entry = new TaskEntry(this, task);
         entry.openedAtMs = lastTickMs;
         entriesByTaskId.put(task.id(), entry);
@@ -125,6 +127,7 @@ final class CampaignQueue implements TaskListener {
 
     @Override
     public void onTaskClosed(Task task) {
+        Timeline.recordStep("closed", campaign.getId(), task.id());
         TaskEntry entry = entriesByTaskId.remove(task.id());
         entriesByExperimentKey.remove(entry.experimentKey, entry);
         entry.closed = true;

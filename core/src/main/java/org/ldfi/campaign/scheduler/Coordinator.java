@@ -19,6 +19,7 @@ import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.LogStateMachine;
 import org.ldfi.campaign.NotLeaderException;
 import org.ldfi.campaign.ReplicatedLog;
+import org.ldfi.campaign.Timeline;
 import org.ldfi.campaign.WorkerService;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
@@ -83,8 +84,10 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
     public void applyEntry(long index, long term, ByteString entry) {
         LogEntry parsed = SolverCodec.parseMessage(LogEntry.parser(), entry);
         synchronized (lock) {
+            long startNanos = loop.getTimeNanos();
             List<Message> outcomes = state.applyEntry(index, term, parsed);
             if (leader != null && outcomes != null) {
+                Timeline.recordEvent("applied", () -> "elapsed_us=" + (loop.getTimeNanos() - startNanos) / 1000);
                 leader.onEntryApplied(parsed, outcomes);
             }
         }

@@ -2,6 +2,7 @@ package org.ldfi.campaign.worker;
 
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.Timeline;
 import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.Lease;
 import org.ldfi.campaign.proto.TaskReport;
@@ -46,6 +47,8 @@ final class Attempt {
     }
 
     TaskReport.Builder run() {
+        Timeline.recordStep("started", campaign.id, task.id());
+        long startCpuUs = Timeline.getCpuTimeUs();
         setThread(Thread.currentThread());
         try {
             return interrupted
@@ -55,6 +58,8 @@ final class Attempt {
             setThread(null);
             // The next task on this thread must not see the interrupt.
             Thread.interrupted();
+            Timeline.recordStep(
+                    "computed", campaign.id, task.id(), () -> "cpu_us=" + (Timeline.getCpuTimeUs() - startCpuUs));
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.Timeline;
 import org.ldfi.campaign.proto.BlobReference;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignUpdate;
@@ -141,6 +142,7 @@ final class LoadedCampaign {
     }
 
     private void addLease(Lease lease) {
+        Timeline.recordStep("leased", id, lease.getTask().getId());
         PendingLease pending = new PendingLease(lease);
         pendingLeases.add(pending);
         if (lease.hasAttachment()) {

@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.ldfi.campaign.EventLoop;
+import org.ldfi.campaign.Timeline;
 import org.ldfi.campaign.WorkerService;
+import org.ldfi.campaign.proto.Disposition;
 import org.ldfi.campaign.proto.LogPosition;
 import org.ldfi.campaign.proto.ReportReply;
 import org.ldfi.campaign.proto.ReportRequest;
@@ -121,6 +123,7 @@ final class Reporter {
                 reply -> {
                     if (inFlight.remove(requestId) != null) {
                         timeoutCount = 0;
+                        recordAcknowledgements(request, reply);
                         request.getReportsList().forEach(report -> backlogBytes -= report.getSerializedSize());
                         if (flushDue) {
                             flushQueue();
@@ -135,6 +138,18 @@ final class Reporter {
                         scheduleFlush(Calls.RETRY_DELAY_MS);
                     }
                 });
+    }
+
+    private static void recordAcknowledgements(ReportRequest request, ReportReply reply) {
+        for (int index = 0; index < reply.getDispositionsCount(); index++) {
+            TaskReport report = request.getReports(index);
+            boolean isCounted = reply.getDispositions(index) == Disposition.DISPOSITION_COUNTED;
+            Timeline.recordStep(
+                    "acknowledged",
+                    report.getCampaignId(),
+                    report.getTaskId(),
+                    () -> "counted=" + isCounted + " bytes=" + report.getSerializedSize());
+        }
     }
 
     private void requeueReports(ReportRequest request) {

@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.EventLoop;
+import org.ldfi.campaign.Timeline;
 import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.solver.Task;
@@ -43,6 +44,7 @@ final class Slots {
     }
 
     void enqueueAttempt(Attempt attempt) {
+        Timeline.recordStep("fetched", attempt.campaign.id, attempt.task.id());
         queue.add(attempt);
     }
 
@@ -175,6 +177,7 @@ final class Slots {
 
     private void finishAttempt(Attempt attempt, TaskReport.Builder report) {
         LoadedCampaign campaign = attempt.campaign;
+        Timeline.recordStep("finished", campaign.id, attempt.task.id());
         startedAttempts.remove(attempt);
         campaign.runningJobCount -= attempt.task instanceof Task.Solve ? 1 : 0;
         campaign.taskIds.remove(attempt.task.id());

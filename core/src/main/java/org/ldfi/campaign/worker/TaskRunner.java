@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.EventLoop;
 import org.ldfi.campaign.Futures;
+import org.ldfi.campaign.Timeline;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.TaskReport;
@@ -134,7 +135,9 @@ final class TaskRunner {
             for (ByteString delta = unmergedDeltas.poll(); delta != null; delta = unmergedDeltas.poll()) {
                 deltas.add(delta);
             }
+            long startCpuUs = Timeline.getCpuTimeUs();
             search.mergeDeltas(search.getLineageVersion(), deltas);
+            Timeline.recordEvent("merged", () -> "cpu_us=" + (Timeline.getCpuTimeUs() - startCpuUs));
             return search;
         } catch (RuntimeException | Error exception) {
             mergeFailure = exception;
