@@ -23,6 +23,14 @@ Two first versions were wrong:
 An elastic cluster logs the number of departures beside the `min_workers` that was set. Letting every join offset one would raise `min_workers` with each replacement of a killed worker,
 until it passed the size of the fleet. So a new name offsets a departure only when the fleet grows back towards its earlier size.
 
+That size counted a killed worker and its replacement both, if the first departure came before the eviction, and `min_workers` then stayed too low.
+
+| option | outcome |
+| --- | --- |
+| Log the live workers with each departure | The leader misses a worker only 2 to 3 s after its death. Not built. |
+| Every eviction lowers the size | Each replacement of a killed worker then uses up the slack between the fleet and `min_workers`. Not built. |
+| **An eviction logs the last poll, and lowers the size if a worker joined between that and the first departure** | Chosen. A new leader knows no last poll and assumes the same, which can only raise `min_workers`. The size stops at the value that was set, so the guess never asks for more workers than there are. |
+
 ## Figures
 
 `ChurnTest`: 200 simulated workers, experiments of 36 s, and one worker killed or paused and replaced every 5 s. The verdict came 2.2 s after the search's end on a mesh, and 34.9 s

@@ -93,7 +93,8 @@ final class Scheduler {
         session.poll = request;
         session.activeTargetNames.clear();
         session.activeTargetNames.addAll(request.getActiveTargetNamesList());
-        session.lastActivityMs = term.getTimeMs();
+        session.lastPollMs = term.getTimeMs();
+        session.lastActivityMs = session.lastPollMs;
         boolean isNew = !session.live;
         reconcileLeases(session);
         if (isNew) {

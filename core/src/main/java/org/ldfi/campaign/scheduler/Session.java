@@ -39,6 +39,8 @@ final class Session {
     CompletableFuture<PollReply> reply;
     /** When the last poll arrived or was answered. */
     long lastActivityMs;
+    /** When the last poll arrived. */
+    long lastPollMs;
 
     int lastReplyBytes;
     /** What the leader knew of the worker when it last went silent. */

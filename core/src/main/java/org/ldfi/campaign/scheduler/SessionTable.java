@@ -44,9 +44,11 @@ final class SessionTable {
 
     private final Set<String> changingWorkerIds = new HashSet<>();
     /** What was last known of each worker whose session has expired, until its eviction is logged. */
-    private final Map<String, String> evictionCausesById = new HashMap<>();
+    private final Map<String, Silence> silencesById = new HashMap<>();
     /** No worker is evicted for silence before this time, when the leader itself was not listening. */
     private long listeningSinceMs;
+
+    private record Silence(long lastPollMs, String cause) {}
 
     SessionTable(Term term, Proposer proposer) {
         this.term = term;
@@ -115,9 +117,7 @@ final class SessionTable {
                 .filter(isExpired)
                 .filter(session ->
                         term.state.getMembership().getState(session.getWorkerId()) == WorkerState.WORKER_STATE_LIVE)
-                .forEach(session -> evictionCausesById.put(
-                        session.getWorkerId(),
-                        "it has not polled for " + (nowMs - session.lastActivityMs) + " ms; " + session.silenceCause));
+                .forEach(session -> recordSilence(session, session.silenceCause));
         sessionsById.values().removeIf(isExpired);
         if (nowMs - listeningSinceMs > evictionTimeoutMs) {
             streamMembers()
@@ -153,12 +153,15 @@ final class SessionTable {
             }
             Session session = sessionsById.get(member.getWorkerId());
             if (session != null) {
-                evictionCausesById.put(
-                        member.getWorkerId(),
-                        "it has not polled for " + (nowMs - session.lastActivityMs) + " ms; a verdict waits");
+                recordSilence(session, "a verdict waits");
             }
             proposeChange(member, WorkerState.WORKER_STATE_EVICTED);
         }
+    }
+
+    private void recordSilence(Session session, String detail) {
+        String cause = "it has not polled for " + (term.getTimeMs() - session.lastActivityMs) + " ms; " + detail;
+        silencesById.put(session.getWorkerId(), new Silence(session.lastPollMs, cause));
     }
 
     /** Returns whether {@code member} may have to confirm a failure, or may hold the turn of its machine. */
@@ -301,15 +304,15 @@ final class SessionTable {
 
     private void proposeChange(WorkerIdentity worker, WorkerState state) {
         if (changingWorkerIds.add(worker.getWorkerId())) {
+            WorkerRecord.Builder change =
+                    WorkerRecord.newBuilder().setWorker(worker).setState(state);
             if (state == WorkerState.WORKER_STATE_EVICTED) {
-                LOGGER.warn(
-                        "evicting worker {}: {}",
-                        worker.getWorkerId(),
-                        Objects.requireNonNullElse(
-                                evictionCausesById.remove(worker.getWorkerId()), "it has not polled this leader"));
+                Silence silence = Objects.requireNonNullElse(
+                        silencesById.remove(worker.getWorkerId()), new Silence(0, "it has not polled this leader"));
+                LOGGER.warn("evicting worker {}: {}", worker.getWorkerId(), silence.cause());
+                change.setLastPollTimeMs(silence.lastPollMs());
             }
-            Command.Builder command = Command.newBuilder()
-                    .setWorkerChange(WorkerRecord.newBuilder().setWorker(worker).setState(state));
+            Command.Builder command = Command.newBuilder().setWorkerChange(change);
             term.executeAfter(
                     proposer.proposeCommand(command), failure -> changingWorkerIds.remove(worker.getWorkerId()));
         }

@@ -23,6 +23,7 @@ public final class Membership {
 
     private int departureCount;
     private int memberCountBeforeDepartures;
+    private long lastJoinBeforeDeparturesMs;
     private long version;
     private int memberCount;
 
@@ -32,6 +33,7 @@ public final class Membership {
         version = record.getVersion();
         departureCount = record.getDepartureCount();
         memberCountBeforeDepartures = record.getMemberCountBeforeDepartures();
+        lastJoinBeforeDeparturesMs = record.getLastJoinBeforeDeparturesMs();
     }
 
     /** Returns the members that a verdict needs. Each departure lowers it by one, down to half of the value that was set. */
@@ -98,6 +100,14 @@ public final class Membership {
         boolean isDeparture = change.getIsDeparture() && isMember(previous);
         if (isDeparture && departureCount++ == 0) {
             memberCountBeforeDepartures = memberCount;
+            lastJoinBeforeDeparturesMs = recordsById.values().stream()
+                    .filter(Membership::isMember)
+                    .mapToLong(WorkerRecord::getChangeTimeMs)
+                    .max()
+                    .orElseThrow();
+        }
+        if (isMember(previous) && wasReplacedBeforeDepartures(previous, change)) {
+            memberCountBeforeDepartures--;
         }
         putRecord(change.toBuilder()
                 .setIsDeparture(isDeparture)
@@ -108,6 +118,16 @@ public final class Membership {
             int remainingCount = departureCount - (previous.getIsDeparture() ? 1 : 0);
             departureCount = Math.max(0, Math.min(remainingCount, memberCountBeforeDepartures - memberCount));
         }
+    }
+
+    /**
+     * Returns whether {@code eviction} shows that {@link #memberCountBeforeDepartures} counts both a dead worker and its
+     * replacement. That count never falls below {@link #minWorkers} this way, so a wrong guess cannot withhold verdicts.
+     */
+    private boolean wasReplacedBeforeDepartures(WorkerRecord member, WorkerRecord eviction) {
+        return eviction.hasLastPollTimeMs()
+                && Math.max(eviction.getLastPollTimeMs(), member.getChangeTimeMs()) < lastJoinBeforeDeparturesMs
+                && memberCountBeforeDepartures > minWorkers;
     }
 
     void applyRequest(MembershipRequest request) {
@@ -128,6 +148,7 @@ public final class Membership {
                 .setVersion(version)
                 .setDepartureCount(departureCount)
                 .setMemberCountBeforeDepartures(memberCountBeforeDepartures)
+                .setLastJoinBeforeDeparturesMs(lastJoinBeforeDeparturesMs)
                 .addAllWorkers(recordsById.values())
                 .build();
     }

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.campaign.Meshes;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.ClusterStatusRequest;
@@ -152,20 +151,50 @@ class ChurnTest {
         assertThat(getMembership(cluster).getMinWorkers()).isEqualTo(9);
     }
 
-    /** The killed worker still counts as a member at the departure, so the second join is taken for its replacement. */
-    @Test
-    @ExpectedFailure
-    void replacingAKilledAndADepartedWorkerRestoresMinWorkers() {
-        SimulatedCluster cluster = SimulatedCluster.start(4, CoordinatorOptions.DEFAULT.withMinWorkers(4, true));
+    /** The killed worker still counts as a member at the departure. A new leader does not know when it last polled. */
+    @ParameterizedTest
+    @CsvSource({"4, 1000, false", "4, 1000, true", "4, 20, false", "4, 7000, false", "3, 1000, false", "3, 1000, true"})
+    void replacingAKilledAndADepartedWorkerRestoresMinWorkers(
+            int minWorkers, long departureDelayMs, boolean restartsCoordinators) {
+        SimulatedCluster cluster =
+                SimulatedCluster.start(4, CoordinatorOptions.DEFAULT.withMinWorkers(minWorkers, true));
         cluster.workers.get(0).getProcess().kill();
         cluster.addWorker(1);
-        cluster.simulator.runFor(1_000);
+        cluster.simulator.runFor(departureDelayMs);
         cluster.workers.get(1).shutdown();
+        cluster.simulator.runFor(100);
+        if (restartsCoordinators) {
+            for (SimulatedCoordinator node : cluster.consensus.nodes) {
+                node.saveSnapshot();
+                node.getProcess().kill();
+                node.restart();
+            }
+        }
         cluster.simulator.runFor(20_000);
+        assertThat(getMembership(cluster).getMinWorkers()).isEqualTo(minWorkers - 1);
         cluster.addWorker(1);
         cluster.simulator.runFor(2_000);
 
-        assertThat(getMembership(cluster).getMinWorkers()).isEqualTo(4);
+        assertThat(getMembership(cluster).getMinWorkers()).isEqualTo(minWorkers);
+    }
+
+    @Test
+    void workersThatDieWithTheLeaderAndAreReplacedDoNotRaiseMinWorkersAboveTheFleet() {
+        SimulatedCluster cluster = SimulatedCluster.start(9, CoordinatorOptions.DEFAULT.withMinWorkers(10, true));
+        cluster.addWorker(1);
+        cluster.simulator.runFor(1_000);
+        cluster.workers.subList(0, 3).forEach(SimulatedWorker::shutdown);
+        cluster.simulator.runFor(1_000);
+        cluster.workers.subList(3, 5).forEach(worker -> worker.getProcess().kill());
+        cluster.getLeader().getProcess().kill();
+        cluster.simulator.runFor(20_000);
+
+        cluster.addWorker(1);
+        cluster.addWorker(1);
+        cluster.simulator.runFor(2_000);
+
+        assertThat(getMembership(cluster).getMemberCount()).isEqualTo(7);
+        assertThat(getMembership(cluster).getMinWorkers()).isEqualTo(7);
     }
 
     @Test
