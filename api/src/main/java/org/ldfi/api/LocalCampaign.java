@@ -7,15 +7,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.api.LocalResult.Verdict;
 import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.TargetProvider;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.cluster.embedded.EmbeddedCluster;
 import org.ldfi.files.SyncedFiles;
+import org.ldfi.model.CampaignContext;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.Request;
 import org.ldfi.model.Target;
@@ -41,6 +45,27 @@ public final class LocalCampaign {
     private int auditCount = 100;
     private int workerCount = 1;
     private Duration maxDuration = Duration.ZERO;
+
+    private static final class TargetFactory implements TargetProvider.Factory {
+        private final Supplier<Target> targets;
+        private volatile @Nullable CampaignContext campaign;
+
+        TargetFactory(Supplier<Target> targets) {
+            this.targets = targets;
+        }
+
+        @Override
+        public void joinCampaign(CampaignContext newCampaign) {
+            campaign = newCampaign;
+        }
+
+        @Override
+        public Target openTarget() {
+            Target target = targets.get();
+            target.joinCampaign(Objects.requireNonNull(campaign));
+            return target;
+        }
+    }
 
     /** Each worker thread gets its own instance from {@code targets}. */
     public LocalCampaign(Supplier<Target> targets) {
@@ -100,7 +125,7 @@ public final class LocalCampaign {
         try {
             Path stateDirectory = Files.createTempDirectory("ldfi-campaign");
             try (EmbeddedCluster cluster =
-                    EmbeddedCluster.open(stateDirectory, workerCount, pinnedTarget -> targets::get)) {
+                    EmbeddedCluster.open(stateDirectory, workerCount, pinnedTarget -> new TargetFactory(targets))) {
                 CampaignClient client = new CampaignClient(cluster.getClient());
                 long campaignId = client.submitCampaign(definition).getCampaignId();
                 return readResult(client, client.awaitEnd(campaignId, STATUS_INTERVAL, LocalCampaign::checkProgress));
@@ -155,7 +180,10 @@ public final class LocalCampaign {
                             ? "the campaign ended with " + summary.getStopReason()
                             : summary.getStopMessage());
         }
-        status.getCoverage().getOpenGapsList().forEach(gap -> notices.add("coverage gap: " + gap.getMessage()));
+        status.getCoverage()
+                .getOpenGapsList()
+                .forEach(gap -> notices.add("coverage gap: " + gap.getMessage()
+                        + (gap.getRemedy().isEmpty() ? "" : "; " + gap.getRemedy())));
         status.getCoverage().getLimitsList().forEach(limit -> notices.add("not covered: " + limit.getMessage()));
         notices.addAll(status.getNoticesList());
         return new LocalResult(

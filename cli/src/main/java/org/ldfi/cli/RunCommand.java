@@ -191,7 +191,7 @@ final class RunCommand extends Subcommand {
         if (deadline.isExpired()) {
             factory.abortWork();
         }
-        ResultExporter.exportResult(client, status, writer);
+        ResultExporter.exportResult(client, outputOptions.getReportOptions().addRunDifference(status), writer);
     }
 
     private int runOnCluster(Path directory, RunDeadline deadline) {

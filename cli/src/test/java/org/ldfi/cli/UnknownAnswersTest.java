@@ -55,6 +55,29 @@ class UnknownAnswersTest {
     }
 
     @Test
+    void differingRunsOfACommandNameTheFirstSpan() throws IOException {
+        Path wrapper = Files.writeString(directory.resolve("wrapper.py"), """
+                import json, subprocess, sys, uuid
+                target = subprocess.Popen(sys.argv[1:], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+                for line in sys.stdin:
+                    print(line, end="", file=target.stdin, flush=True)
+                    answer = json.loads(target.stdout.readline())
+                    for span in answer["spans"]:
+                        if span["name"] == "payment.charge@2":
+                            span["input"] = str(uuid.uuid4())
+                    print(json.dumps(answer), flush=True)
+                """);
+        String command = "python3 '" + wrapper + "' " + Examples.CHECKOUT_COMMAND;
+
+        CommandResult run = runLdfi(
+                "run", "--target-command", command, "--max-faults=1", "--pack=off", "--workers=1", "-o", getOutput());
+
+        assertThat(run.out().replaceAll("\\s+", " "))
+                .contains("INCOMPLETE (nondeterministic)")
+                .containsPattern("in one run \\S+/payment.charge@2 started at");
+    }
+
+    @Test
     void shareOfAnIncompleteCampaignIsALowerBound() {
         runLdfi(
                         "run",

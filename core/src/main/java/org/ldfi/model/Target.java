@@ -42,6 +42,9 @@ public interface Target extends AutoCloseable {
      */
     default void checkFaultKinds(List<FaultKind> kinds) {}
 
+    /** Gives a target in the worker's process its {@code campaign}, before its first run. */
+    default void joinCampaign(CampaignContext campaign) {}
+
     /** Returns whether {@link #runProbe} runs probes. It is valid once {@link #run} has returned. */
     default boolean offersProbes() {
         return false;

@@ -113,7 +113,7 @@ public final class DeterminismCheck {
                 + describeJudgement(first) + " and then " + describeJudgement(second);
     }
 
-    static String describeExperiment(Experiment experiment) {
+    public static String describeExperiment(Experiment experiment) {
         return "the fault set [" + experiment.faults() + "] with seed " + experiment.seed() + " and request "
                 + experiment.request().attributes();
     }

@@ -5,17 +5,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assumptions;
 import org.ldfi.api.LocalCampaign;
 import org.ldfi.api.LocalResult;
+import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.NearestName;
 import org.ldfi.model.Request;
 import org.ldfi.simulation.SimulationTarget;
 import org.ldfi.solver.Finding;
@@ -43,10 +48,13 @@ record SimulationCheck(LdfiTest settings, SimulationTarget target) {
         if (result.verdict() != LocalResult.Verdict.NO_BUG) {
             throw new AssertionError(describeResult(result));
         }
-        target.checkCounterNames();
     }
 
+    /** A fault that no run reaches has no effect, so a pass under it shows nothing. */
     private void replayFaults(FaultSet faults) {
+        List<FaultKind> kinds =
+                faults.faults().stream().map(Fault::kind).distinct().toList();
+        Set<String> reachedIds = new TreeSet<>();
         for (long seed : settings.seeds()) {
             for (Request request : parseRequests()) {
                 Experiment experiment = new Experiment(seed, request, faults);
@@ -58,6 +66,16 @@ record SimulationCheck(LdfiTest settings, SimulationTarget target) {
                     replay.exceptions().forEach(error::addSuppressed);
                     throw error;
                 }
+                EvidenceChecker.judgeRun(experiment, replay.evidence())
+                        .reachedPoints()
+                        .apply(kinds)
+                        .forEach(point -> reachedIds.add(point.getId()));
+            }
+        }
+        for (String id : faults.getIds()) {
+            if (!reachedIds.contains(id)) {
+                throw new IllegalArgumentException("'replay' has the fault '" + id + "', which no run reaches"
+                        + NearestName.formatHint(id, reachedIds));
             }
         }
     }

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
@@ -62,8 +63,13 @@ public final class SimulationCommand {
             ExperimentLine line = mapper.readValue(text, ExperimentLine.class);
             Experiment experiment =
                     new Experiment(line.seed(), new Request(line.request()), FaultSet.parse(line.faults()));
-            ObjectNode answer = (ObjectNode) mapper.readTree(
-                    EvidenceWriter.toJson(line.id(), target.run(experiment).withDefaults(version, null)));
+            ObjectNode answer = mapper.createObjectNode();
+            Evidence evidence = target.runTwice(experiment, (assertedCounters, incrementedCounters) -> {
+                assertedCounters.forEach(answer.putArray("asserted_counters")::add);
+                incrementedCounters.forEach(answer.putArray("incremented_counters")::add);
+            });
+            answer.setAll((ObjectNode)
+                    mapper.readTree(EvidenceWriter.toJson(line.id(), evidence.withDefaults(version, null))));
             SimulationTarget.FAULT_KINDS.forEach(
                     kind -> answer.withArrayProperty("fault_kinds").add(kind.getLabel()));
             answers.print(answer + "\n");

@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.AttemptAddress;
 import org.ldfi.model.Destination;
@@ -43,6 +43,7 @@ final class SimulationRun {
 
     private final Simulation simulation;
     private final Map<String, Integer> countsByCounter = new HashMap<>();
+    private final SpanNode root = new SpanNode("run", SpanKind.Internal.PLAIN, 0, 0);
     private int attemptCount;
     private volatile @Nullable InvalidUseError invalidUse;
 
@@ -66,12 +67,11 @@ final class SimulationRun {
     }
 
     /** Runs the client, and then the tests of the counters. */
-    Evidence runClient() {
+    void runClient() {
         Handler client = simulation.client;
         if (client == null) {
             throw new InvalidUseError("the simulation has no client; call setClient");
         }
-        SpanNode root = new SpanNode("run", SpanKind.Internal.PLAIN, 0, 0);
         CallContext context =
                 new CallContext(this, root, new Position("", "", "(client)", "", "", ""), Timeline.Step.ROOT);
         Throwable failure;
@@ -86,6 +86,9 @@ final class SimulationRun {
             throw invalidUse;
         }
         root.result = failure == null ? testCounters(context) : describeFailure(failure);
+    }
+
+    Evidence getEvidence() {
         List<Span> spans = new ArrayList<>();
         root.collectSpans(Span.NO_PARENT, spans);
         boolean hasPassed = root.result.equals("pass");
@@ -208,9 +211,14 @@ final class SimulationRun {
         }
     }
 
-    /** Returns the counters that the handlers have incremented. */
-    Stream<String> streamIncrementedCounters() {
-        return countsByCounter.keySet().stream().filter(counter -> !counter.equals(ASSERTION_COUNTER));
+    Set<String> getAssertedCounters() {
+        return simulation.maximumsByCounter.keySet();
+    }
+
+    Set<String> getIncrementedCounters() {
+        Set<String> counters = new TreeSet<>(countsByCounter.keySet());
+        counters.remove(ASSERTION_COUNTER);
+        return counters;
     }
 
     void incrementCounter(String counter) {

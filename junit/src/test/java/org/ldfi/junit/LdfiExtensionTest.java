@@ -59,6 +59,15 @@ class LdfiExtensionTest {
     }
 
     @Test
+    void misspeltReplayIsAnError() {
+        TestExecutionResult result = runCase("misspeltReplay");
+
+        assertThat(result.getStatus()).isEqualTo(TestExecutionResult.Status.FAILED);
+        assertThat(result.getThrowable().orElseThrow())
+                .hasMessageContainingAll("'drop-response:licence@1'", "did you mean 'drop-response:license@1'");
+    }
+
+    @Test
     void differingRunsNameTheFirstDifference() {
         assertThat(runCase("staticState").getThrowable().orElseThrow())
                 .hasMessageContainingAll("INCOMPLETE", "run/store@1/handler ended at");
@@ -192,6 +201,11 @@ class LdfiExtensionTest {
         @LdfiTest(replay = BREAKER_FAULTS)
         void replayedPass(Simulation simulation) {
             definePlayback(simulation, true);
+        }
+
+        @LdfiTest(replay = "crash:vault.0, crash:vault.1, drop-response:licence@1")
+        void misspeltReplay(Simulation simulation) {
+            definePlayback(simulation, false);
         }
 
         @LdfiTest

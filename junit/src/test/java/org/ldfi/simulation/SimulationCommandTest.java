@@ -21,14 +21,7 @@ class SimulationCommandTest {
     @Test
     @Timeout(300)
     void commandGivesTheJudgementsOfTheSimulationInProcess() throws Exception {
-        String command = "'%s' -cp '%s' %s %s defineShop v7"
-                .formatted(
-                        Path.of(System.getProperty("java.home"), "bin", "java"),
-                        System.getProperty("java.class.path"),
-                        SimulationCommand.class.getName(),
-                        getClass().getName());
-        try (TargetFactory factory =
-                        TargetSpec.Command.of(command, Duration.ofMinutes(2)).createFactory();
+        try (TargetFactory factory = createFactory(getClass(), "defineShop");
                 Target target = factory.openTarget()) {
             for (List<String> faults : List.of(
                     List.<String>of(), List.of("drop-response:store.deadline1@1"), List.of("service-error:store"))) {
@@ -44,6 +37,17 @@ class SimulationCommandTest {
                                 .judgement());
             }
         }
+    }
+
+    static TargetFactory createFactory(Class<?> definingClass, String methodName) {
+        String command = "'%s' -cp '%s' %s %s %s v7"
+                .formatted(
+                        Path.of(System.getProperty("java.home"), "bin", "java"),
+                        System.getProperty("java.class.path"),
+                        SimulationCommand.class.getName(),
+                        definingClass.getName(),
+                        methodName);
+        return TargetSpec.Command.of(command, Duration.ofMinutes(2)).createFactory();
     }
 
     void defineShop(Simulation simulation) {

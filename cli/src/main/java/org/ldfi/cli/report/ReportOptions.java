@@ -21,6 +21,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.cli.LocalRerunner;
 import org.ldfi.mesh.PartSelection;
 import org.ldfi.model.InputException;
@@ -216,6 +217,22 @@ public final class ReportOptions {
     public Supplier<Target> attachFactory(TargetFactory factory) {
         attachedFactory = factory;
         return () -> recorder.wrapTarget(factory.openTarget());
+    }
+
+    /** Adds to the stop message of a nondeterministic target the first span in which its runs differed. */
+    public CampaignStatus addRunDifference(CampaignStatus status) {
+        String message = status.getSummary().getStopMessage();
+        CampaignStatus.Builder builder = status.toBuilder();
+        recorder.findDifference(message)
+                .map(difference -> message + ": " + difference)
+                .ifPresent(fullMessage -> {
+                    builder.getSummaryBuilder().setStopMessage(fullMessage);
+                    builder.clearNotices()
+                            .addAllNotices(status.getNoticesList().stream()
+                                    .map(notice -> notice.equals(message) ? fullMessage : notice)
+                                    .toList());
+                });
+        return builder.build();
     }
 
     /** Lets the reports use a mesh that this process has parsed already, in place of the directory's copy. */

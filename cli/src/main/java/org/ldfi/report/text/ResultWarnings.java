@@ -59,7 +59,7 @@ public final class ResultWarnings {
             case CANCELLED -> "The campaign was cancelled or interrupted; repeat the command to resume it.";
             case NONDETERMINISTIC -> "Two runs of one experiment disagreed, so no conclusion of the search holds.";
             case FLAKY -> "The outcome of some fault sets kept varying, so they are neither findings nor passes.";
-            case UNTESTED -> "The services did work that could not be tested; each coverage gap says what to change.";
+            case UNTESTED -> "Some work could not be tested; each coverage gap says what to change.";
             case MIXED_VERSIONS -> "The workers have different builds of the system under test.";
             case CLUSTER_UNAVAILABLE -> "The cluster could not be reached; the campaign's results are still on it.";
             case STILL_RUNNING ->

@@ -4,12 +4,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.ldfi.lineage.RecentRuns;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.Probe;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
+import org.ldfi.solver.DeterminismCheck;
 
 /**
  * Keeps, while a campaign runs in this process, the evidence that its report will need, so that a slow target runs
@@ -20,6 +23,8 @@ public final class TraceRecorder {
     private static final long MAX_SPAN_COUNT = 300_000;
 
     private final Map<Experiment, Evidence> evidenceByExperiment = new HashMap<>();
+    private final RecentRuns recentRuns = new RecentRuns();
+    private final Map<Experiment, String> differencesByExperiment = new ConcurrentHashMap<>();
     private long faultFreeSpanCount;
     private long failureSpanCount;
 
@@ -43,6 +48,11 @@ public final class TraceRecorder {
                     recordEvidence(experiment, evidence);
                 }
                 isFresh = false;
+                if (!evidence.isRealTime()) {
+                    recentRuns
+                            .addRun(experiment, evidence)
+                            .ifPresent(difference -> differencesByExperiment.putIfAbsent(experiment, difference));
+                }
                 return evidence;
             }
 
@@ -78,6 +88,14 @@ public final class TraceRecorder {
                 target.close();
             }
         };
+    }
+
+    /** Returns the first span that differed between two runs of the experiment that {@code message} names. */
+    public Optional<String> findDifference(String message) {
+        return differencesByExperiment.entrySet().stream()
+                .filter(entry -> message.contains(DeterminismCheck.describeExperiment(entry.getKey())))
+                .map(Map.Entry::getValue)
+                .findFirst();
     }
 
     synchronized Optional<Evidence> findEvidence(Experiment experiment) {

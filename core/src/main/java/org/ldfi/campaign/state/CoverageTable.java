@@ -21,7 +21,7 @@ final class CoverageTable {
             gapsByKey.merge(
                     List.of(gap.getKind(), gap.getSubject()),
                     gap,
-                    (previous, next) -> previous.hasWaiverReason() ? previous : next);
+                    (previous, next) -> previous.hasWaiverReason() || previous.hasIsRefuted() ? previous : next);
         }
         if (!discovery.getGapNotice().isEmpty()) {
             CoverageGap gap = CoverageGap.ofLegacyNotice(discovery.getGapNotice());

@@ -110,6 +110,8 @@ final class WorkerDiscoveries implements CampaignContext {
             message.setFailedFaults(finding.experiment().faults().toString());
         } else if (closure instanceof GapClosure.FurtherTest test) {
             message.setTestName(test.name());
+        } else if (closure instanceof GapClosure.Refutation) {
+            message.setIsRefuted(true);
         } else {
             message.setWaiverReason(((GapClosure.Waiver) closure).reason());
         }

@@ -13,6 +13,7 @@ import org.ldfi.model.Evidence;
  * @param sourceDigest what identifies the target's code beside its version, if it reports that
  * @param readFiles files that the target has read, and that its version does not cover
  * @param faultKinds the labels of the further kinds of fault that the target injects
+ * @param assertedCounters with {@code incrementedCounters}, the input of a {@link org.ldfi.model.CounterNameCheck}
  */
 public record Answer(
         long id,
@@ -21,8 +22,10 @@ public record Answer(
         List<Evidence> traces,
         @Nullable String sourceDigest,
         List<String> readFiles,
-        List<String> faultKinds) {
+        List<String> faultKinds,
+        List<String> assertedCounters,
+        List<String> incrementedCounters) {
     public Answer(long id, Evidence evidence) {
-        this(id, evidence, false, List.of(), null, List.of(), List.of());
+        this(id, evidence, false, List.of(), null, List.of(), List.of(), List.of(), List.of());
     }
 }

@@ -3,6 +3,8 @@ package org.ldfi.targets.external;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.ldfi.model.CampaignContext;
+import org.ldfi.model.CounterNameCheck;
 import org.ldfi.model.Target;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.build.BuildWatch;
@@ -12,6 +14,7 @@ public final class CommandFactory implements TargetFactory {
     private final ShellCommand command;
     private final Duration timeout;
     private final BuildWatch buildWatch;
+    private final CounterNameCheck counterNames = new CounterNameCheck();
 
     public CommandFactory(ShellCommand command, Duration timeout) {
         this.command = command;
@@ -22,7 +25,12 @@ public final class CommandFactory implements TargetFactory {
 
     @Override
     public Target openTarget() {
-        return new ExternalTarget(command, timeout, buildWatch);
+        return new ExternalTarget(command, timeout, buildWatch, counterNames);
+    }
+
+    @Override
+    public void joinCampaign(CampaignContext campaign) {
+        counterNames.joinCampaign(campaign);
     }
 
     @Override

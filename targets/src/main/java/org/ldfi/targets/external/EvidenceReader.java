@@ -83,6 +83,8 @@ public final class EvidenceReader {
         String sourceDigest = null;
         List<String> readFiles = List.of();
         List<String> faultKinds = List.of();
+        List<String> assertedCounters = List.of();
+        List<String> incrementedCounters = List.of();
         String nondeterminism = null;
         boolean structured = false;
         boolean attributesTraced = false;
@@ -96,6 +98,8 @@ public final class EvidenceReader {
                 case "source_digest" -> sourceDigest = readString(json, field);
                 case "read_files" -> readFiles = readStrings(json, field);
                 case "fault_kinds" -> faultKinds = readStrings(json, field);
+                case "asserted_counters" -> assertedCounters = readStrings(json, field);
+                case "incremented_counters" -> incrementedCounters = readStrings(json, field);
                 case "nondeterminism" -> nondeterminism = readString(json, field);
                 case "structured" -> structured = readBoolean(json, field);
                 case "attributes_traced" -> attributesTraced = readBoolean(json, field);
@@ -127,7 +131,9 @@ public final class EvidenceReader {
                 traces,
                 sourceDigest,
                 readFiles,
-                faultKinds);
+                faultKinds,
+                assertedCounters,
+                incrementedCounters);
     }
 
     private static Promises readPromises(JsonParser json) throws MalformedAnswerException {

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.CounterNameCheck;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
@@ -42,6 +43,7 @@ public final class ExternalTarget implements Target {
     private final ShellCommand command;
     private final Duration timeout;
     private final BuildWatch buildWatch;
+    private final CounterNameCheck counterNames;
     private final ExecutorService pipeExecutor = Executors.newSingleThreadExecutor(task -> {
         Thread thread = new Thread(task, "target-pipe");
         thread.setDaemon(true);
@@ -60,10 +62,11 @@ public final class ExternalTarget implements Target {
 
     private record Connection(ProcessTree processTree, LineReader answers) {}
 
-    ExternalTarget(ShellCommand command, Duration timeout, BuildWatch buildWatch) {
+    ExternalTarget(ShellCommand command, Duration timeout, BuildWatch buildWatch, CounterNameCheck counterNames) {
         this.command = command;
         this.timeout = timeout;
         this.buildWatch = buildWatch;
+        this.counterNames = counterNames;
     }
 
     @Override
@@ -73,6 +76,7 @@ public final class ExternalTarget implements Target {
         offersProbes = answer.offersProbes();
         declaredKinds = answer.faultKinds();
         checkFaultKinds(experiment.faults().faults().stream().map(Fault::kind).toList());
+        counterNames.addRun(answer.assertedCounters(), answer.incrementedCounters());
         Promises promises = answer.evidence().promises();
         return answer.evidence().withPromises(promises.withServiceDigests(serviceDigests));
     }

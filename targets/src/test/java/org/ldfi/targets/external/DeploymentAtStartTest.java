@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ldfi.model.BuildChangedException;
+import org.ldfi.model.CounterNameCheck;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
@@ -56,7 +57,8 @@ class DeploymentAtStartTest {
         Files.setLastModifiedTime(Files.writeString(directory.resolve("rules.txt"), "old\n"), FileTime.fromMillis(0));
         ShellCommand command = new ShellCommand("sh main.sh rules.txt", directory);
         watch = new BuildWatch(List.of(command), List.of(), List.of());
-        try (ExternalTarget target = new ExternalTarget(command, Duration.ofMinutes(1), watch)) {
+        try (ExternalTarget target =
+                new ExternalTarget(command, Duration.ofMinutes(1), watch, new CounterNameCheck())) {
             return target.run(new Experiment(1, Request.EMPTY, FaultSet.EMPTY));
         }
     }

@@ -1,0 +1,51 @@
+package org.ldfi.model;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a campaign from passing because of a misspelt counter, whose assertion cannot fail. An asserted counter has a coverage gap if no run
+ * on any worker increments it, and some run increments a counter that has no assertion. Thread-safe.
+ */
+public final class CounterNameCheck {
+    private static final String GAP_KIND = "unused-counter";
+
+    private final Set<String> usedCounters = new HashSet<>();
+    private @Nullable CampaignContext campaign;
+
+    public synchronized void joinCampaign(CampaignContext newCampaign) {
+        campaign = newCampaign;
+    }
+
+    /** Call it before the run's result is reported. */
+    public synchronized void addRun(Collection<String> assertedCounters, Collection<String> incrementedCounters) {
+        if (campaign == null) {
+            return;
+        }
+        usedCounters.addAll(incrementedCounters);
+        List<String> unassertedCounters = incrementedCounters.stream()
+                .filter(counter -> !assertedCounters.contains(counter))
+                .sorted()
+                .toList();
+        for (String counter : assertedCounters) {
+            if (usedCounters.contains(counter)) {
+                campaign.closeGap(
+                        "used counter " + counter,
+                        new CoverageGap(GAP_KIND, counter, "", ""),
+                        new GapClosure.Refutation());
+            } else if (!unassertedCounters.isEmpty()) {
+                campaign.openGap(
+                        "unused counter " + counter,
+                        new CoverageGap(
+                                GAP_KIND,
+                                counter,
+                                "no run increments the asserted counter [" + counter
+                                        + "], and no assertion names the incremented counters " + unassertedCounters,
+                                "correct the name, or give each incremented counter a maximum"));
+            }
+        }
+    }
+}
