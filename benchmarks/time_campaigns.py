@@ -57,6 +57,8 @@ def time_campaign(arguments: argparse.Namespace, mesh_path: Path, directory: Pat
         return False, f"{line} FAILED with exit code {exit_code}: {error_path.read_text()[-MAX_ERROR_LENGTH:]}"
 
     result = json.loads(result_path.read_text())
+    if "parts" in result:
+        return True, f"{line} parts={len(result['parts'])} {result['verdict']}"
     listing = subprocess.check_output([arguments.ldfi, "fault-sets", output_directory], text=True)
     line += f" exp={result['experiment_count']} k={result['complete_up_to']} sets={len(listing.splitlines())}"
     if result["stop_reason"] == "complete":

@@ -33,12 +33,17 @@ public final class DependenciesCommand extends Subcommand {
     @Option(names = "--json", description = "Print the dependencies as JSON.")
     private boolean isJson;
 
+    @Option(
+            names = "--all-requests",
+            description = "Use no sample of the requests, even if the mesh is so large that this takes hours.")
+    private boolean usesAllRequests;
+
     @Override
     public Integer call() {
         List<CampaignDirectory> directories = PartsDirectory.find(path).isPresent()
                 ? PartsDirectory.listCampaigns(path)
                 : List.of(InterruptedRuns.openDirectory(path, getErr()));
-        DirectoryDependencies source = DirectoryDependencies.createUnlimited(getErr());
+        DirectoryDependencies source = DirectoryDependencies.createMeasuring(getErr(), usesAllRequests);
         List<FlowDependencies> flows = directories.stream()
                 .map(directory -> source.computeDependencies(directory, TargetModels.readSpec(directory)))
                 .distinct()

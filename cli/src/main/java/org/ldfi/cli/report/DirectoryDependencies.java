@@ -25,23 +25,30 @@ final class DirectoryDependencies {
     /** Keeps the runs for a report to about a second of processor time. */
     private static final long MAX_QUICK_SPAN_COUNT = 3_000_000;
 
+    /** Above this, which takes a few minutes of processor time, the faults run on a sample of the requests. */
+    private static final long MAX_EXHAUSTIVE_SPAN_COUNT = 500_000_000;
+
+    private static final int MIN_SAMPLED_GROUP_COUNT = 16;
+
     private static final String DERIVED = "These rows come from the campaign's failing sets";
 
     private final Map<Optional<Mesh.Flow>, Optional<FlowDependencies>> measurementsByFlow = new HashMap<>();
     private final @Nullable PrintWriter err;
+    private final long maxSpanCount;
 
-    private DirectoryDependencies(@Nullable PrintWriter err) {
+    private DirectoryDependencies(@Nullable PrintWriter err, long maxSpanCount) {
         this.err = err;
+        this.maxSpanCount = maxSpanCount;
     }
 
     /** Returns a source that runs nothing on a large mesh or after an incomplete campaign. */
     static DirectoryDependencies createLimited() {
-        return new DirectoryDependencies(null);
+        return new DirectoryDependencies(null, MAX_QUICK_SPAN_COUNT);
     }
 
     /** Returns a source that measures every mesh, and announces a large one on {@code err}. */
-    static DirectoryDependencies createUnlimited(PrintWriter err) {
-        return new DirectoryDependencies(err);
+    static DirectoryDependencies createMeasuring(PrintWriter err, boolean usesAllRequests) {
+        return new DirectoryDependencies(err, usesAllRequests ? Long.MAX_VALUE : MAX_EXHAUSTIVE_SPAN_COUNT);
     }
 
     /** @param spec the target that {@code directory} pins */
@@ -78,11 +85,12 @@ final class DirectoryDependencies {
                                         ? "the mesh"
                                         : "flow " + mesh.flow().name()) + "; this can take minutes.");
                         progress.flush();
-                        return MeshDependencies.measureDependencies(mesh, options, Long.MAX_VALUE);
-                    });
+                        return MeshDependencies.measureDependencies(mesh, options, maxSpanCount);
+                    })
+                    .or(() -> Optional.of(MeshDependencies.sampleDependencies(mesh, options, MIN_SAMPLED_GROUP_COUNT)));
         }
         try {
-            return MeshDependencies.measureDependencies(mesh, options, MAX_QUICK_SPAN_COUNT);
+            return MeshDependencies.measureDependencies(mesh, options, maxSpanCount);
         } catch (InputException e) {
             // A fault outside the campaign's scope exceeds a limit of the emulator. The command that the rows name
             // reports it.

@@ -1,8 +1,10 @@
 package org.ldfi.cli.report;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,8 +47,16 @@ final class MeshDependencies {
     /** @param loss what the run's outcome would mean after a fault-free {@code ok} */
     private record Run(Loss loss, Map<String, Integer> attemptCountsByService) {}
 
-    /** A fault-free run that passes, and the faults that it reaches. */
-    private record Baseline(Experiment experiment, Run run, List<Fault> faults) {}
+    /** A fault-free run, and the faults to run on its request. */
+    private record Baseline(Experiment experiment, Run run, int spanCount, List<Fault> faults) {
+        boolean hasFailed() {
+            return run.loss() == Loss.FAILS;
+        }
+
+        Baseline withFaults(List<Fault> newFaults) {
+            return new Baseline(experiment, run, spanCount, newFaults);
+        }
+    }
 
     private static final class Tally {
         final Map<Loss, Set<String>> faultsByLoss = new TreeMap<>();
@@ -54,7 +64,11 @@ final class MeshDependencies {
         Amplification amplification = new Amplification(0, 0, null);
     }
 
+    /** The groups whose fault-free runs are in memory together. */
+    private static final int BATCH_SIZE = 64;
+
     private final Mesh mesh;
+    private final List<Long> seeds;
     private final Emulator emulator;
     private final Set<FaultKind> kinds = EnumSet.noneOf(FaultKind.class);
     /** By the first request of each group. */
@@ -64,6 +78,7 @@ final class MeshDependencies {
 
     private MeshDependencies(Mesh mesh, SearchOptions options) {
         this.mesh = mesh;
+        this.seeds = options.seeds();
         // A failed export loses the spans that are counted here, and is no failure of the request.
         this.emulator = new Emulator(mesh.withoutTelemetry());
         kinds.addAll(mesh.getOfferedKinds().defaults());
@@ -94,49 +109,113 @@ final class MeshDependencies {
      * @throws InputException if a run exceeds a limit of the emulator
      */
     static Optional<FlowDependencies> measureDependencies(Mesh mesh, SearchOptions options, long maxSpanCount) {
-        return new MeshDependencies(mesh, options).measureFlow(options, maxSpanCount);
-    }
-
-    private Optional<FlowDependencies> measureFlow(SearchOptions options, long maxSpanCount) {
+        MeshDependencies measurement = new MeshDependencies(mesh, options);
         List<Baseline> baselines = new ArrayList<>();
-        Set<Request> failingRequests = new LinkedHashSet<>();
         long spanCount = 0;
-        for (Request request : groupSizes.keySet()) {
-            for (long seed : options.seeds()) {
-                Experiment experiment = new Experiment(seed, request, FaultSet.EMPTY);
-                Evidence evidence = runExperiment(experiment);
-                List<Fault> faults = List.copyOf(InjectionPoints.collectPoints(
-                        Objects.requireNonNull(EvidenceChecker.checkEvidence(experiment, evidence)
-                                .root()),
-                        kinds,
-                        fault -> true));
-                spanCount += (long) evidence.spans().size() * (faults.size() + 1);
+        for (Request request : measurement.groupSizes.keySet()) {
+            for (Baseline baseline : measurement.runBaselines(request)) {
+                spanCount += (long) baseline.spanCount() * (baseline.faults().size() + 1);
                 if (spanCount > maxSpanCount) {
                     return Optional.empty();
                 }
-                Run run = summarizeRun(evidence);
-                if (run.loss() == Loss.FAILS) {
-                    failingRequests.add(request);
-                    run.attemptCountsByService()
-                            .keySet()
-                            .forEach(service -> getTally(service).faultsByLoss.put(Loss.NOT_TESTED, Set.of()));
-                } else {
-                    baselines.add(new Baseline(experiment, run, faults));
+                baselines.add(baseline);
+            }
+        }
+        return Optional.of(measurement.measureFlow(baselines, ""));
+    }
+
+    /**
+     * Measures the {@code minGroupCount} largest groups of requests, and each further group that reaches a new fault. Service-wide faults
+     * run on all of these groups, and any other fault on the first that reaches it.
+     *
+     * @throws InputException if a run exceeds a limit of the emulator
+     */
+    static FlowDependencies sampleDependencies(Mesh mesh, SearchOptions options, int minGroupCount) {
+        MeshDependencies measurement = new MeshDependencies(mesh, options);
+        return measurement.measureFlow(
+                measurement.selectBaselines(minGroupCount),
+                "They are a sample of the campaign's "
+                        + Formats.formatCount(options.requests().size(), "request")
+                        + ", and the others are not tested. Each fault that is not service-wide ran on one of them. "
+                        + "'ldfi dependencies --all-requests' runs every fault on every request.");
+    }
+
+    private List<Baseline> selectBaselines(int minGroupCount) {
+        List<Request> requests = groupSizes.keySet().stream()
+                .sorted(Comparator.comparing(groupSizes::get).reversed())
+                .toList();
+        List<Baseline> selected = new ArrayList<>();
+        Set<Fault> reachedFaults = new HashSet<>();
+        for (int start = 0; start < requests.size(); start += BATCH_SIZE) {
+            List<List<Baseline>> groups =
+                    requests.subList(start, Math.min(start + BATCH_SIZE, requests.size())).parallelStream()
+                            .map(this::runBaselines)
+                            .toList();
+            for (List<Baseline> group : groups) {
+                if (selected.size() < minGroupCount * seeds.size()
+                        || group.stream()
+                                .anyMatch(baseline ->
+                                        baseline.hasFailed() || !reachedFaults.containsAll(baseline.faults()))) {
+                    group.forEach(baseline -> selected.add(baseline.withFaults(baseline.faults().stream()
+                            .filter(fault -> reachedFaults.add(fault) || isServiceWide(fault))
+                            .toList())));
                 }
             }
         }
-        baselines.forEach(this::runFaults);
+        return selected;
+    }
+
+    /** Runs {@code request} without faults under each seed. */
+    private List<Baseline> runBaselines(Request request) {
+        return seeds.stream()
+                .map(seed -> runBaseline(new Experiment(seed, request, FaultSet.EMPTY)))
+                .toList();
+    }
+
+    private Baseline runBaseline(Experiment experiment) {
+        Evidence evidence = runExperiment(experiment);
+        Baseline baseline = new Baseline(
+                experiment, summarizeRun(evidence), evidence.spans().size(), List.of());
+        return baseline.hasFailed()
+                ? baseline
+                : baseline.withFaults(List.copyOf(InjectionPoints.collectPoints(
+                        Objects.requireNonNull(EvidenceChecker.checkEvidence(experiment, evidence)
+                                .root()),
+                        kinds,
+                        fault -> true)));
+    }
+
+    private FlowDependencies measureFlow(List<Baseline> baselines, String limitation) {
+        Set<Request> requests = new HashSet<>();
+        Set<Request> failingRequests = new HashSet<>();
+        for (Baseline baseline : baselines) {
+            requests.add(baseline.experiment().request());
+            if (baseline.hasFailed()) {
+                failingRequests.add(baseline.experiment().request());
+                baseline.run()
+                        .attemptCountsByService()
+                        .keySet()
+                        .forEach(service -> getTally(service).faultsByLoss.put(Loss.NOT_TESTED, Set.of()));
+            } else {
+                runFaults(baseline);
+            }
+        }
+        String failureNotice = failingRequests.isEmpty()
+                ? ""
+                : " No fault ran on " + Formats.formatCount(countRequests(failingRequests), "request")
+                        + ", whose run without faults fails.";
         TargetModel model = TargetModels.createModel(mesh);
-        return Optional.of(FlowDependencies.of(
+        return FlowDependencies.of(
                 model,
-                options.requests().size(),
-                failingRequests.isEmpty()
-                        ? ""
-                        : "No fault ran on " + Formats.formatCount(countRequests(failingRequests), "request")
-                                + ", whose run without faults fails.",
+                countRequests(requests),
+                (limitation + failureNotice).strip(),
                 talliesByService.keySet().stream()
                         .map(service -> createDependency(service, model.getService(service)))
-                        .toList()));
+                        .toList());
+    }
+
+    private static boolean isServiceWide(Fault fault) {
+        return fault.kind().getSelector() == FaultSelector.SERVICE;
     }
 
     private void runFaults(Baseline baseline) {
@@ -152,8 +231,7 @@ final class MeshDependencies {
 
     private void addRun(Baseline baseline, Fault fault, Run run) {
         addAttempts(baseline.run(), run, fault.getId());
-        if (fault.kind().getSelector() == FaultSelector.SERVICE
-                && run.loss().compareTo(baseline.run().loss()) < 0) {
+        if (isServiceWide(fault) && run.loss().compareTo(baseline.run().loss()) < 0) {
             Tally tally = getTally(fault.subject());
             tally.faultsByLoss
                     .computeIfAbsent(run.loss(), absent -> new TreeSet<>())

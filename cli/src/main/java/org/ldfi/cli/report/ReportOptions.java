@@ -92,7 +92,7 @@ public final class ReportOptions {
     /** Lets the reports measure the dependencies of a mesh, however long that takes. */
     void removeDependencyLimit() {
         dependencySource =
-                DirectoryDependencies.createUnlimited(command.commandLine().getErr());
+                DirectoryDependencies.createMeasuring(command.commandLine().getErr(), false);
     }
 
     public @Nullable Path getBaselinePath() {

@@ -90,6 +90,26 @@ class DependenciesTest {
     }
 
     @Test
+    void sampleReachesEveryServiceAndNamesTheUntestedRequests() {
+        String mesh = MESH.replace(
+                        "{plan: free}, ", "{plan: free}, {plan: free, id: a}, {plan: free, id: b}, {plan: trial}, ")
+                .replace("{call: art.get, ", "{call: art.get, when: {attribute: plan, in: [free, paid]}, ");
+        Run run = campaigns.runMesh("out", mesh, "--max-faults=0");
+        CampaignDirectory directory = CampaignDirectory.open(run.path());
+
+        FlowDependencies sample = MeshDependencies.sampleDependencies(
+                TargetModels.readSpec(directory).flatMap(TargetModels::findMesh).orElseThrow(),
+                directory.readManifest().options(),
+                1);
+
+        assertThat(sample.requestCount()).isEqualTo(5);
+        assertThat(sample.limitation()).contains("6 requests", "not tested", "--all-requests");
+        assertThat(collectLosses(sample))
+                .isEqualTo(collectLosses(readFlow(run)))
+                .containsEntry("bank", Loss.FAILS);
+    }
+
+    @Test
     void requestThatFailsWithoutFaultsLeavesItsServicesUntested() {
         String mesh = MESH.replace("in: [paid]}", "in: [paid]}, map: {ok: error}");
 
