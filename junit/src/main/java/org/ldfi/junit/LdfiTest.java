@@ -24,11 +24,11 @@ public @interface LdfiTest {
     /** The requests, each as {@code key=value} pairs with commas between them. */
     String[] requests() default "";
 
-    /** The seeds of {@link org.ldfi.simulation.CallContext#getRandom}. */
+    /** The seeds of {@link org.ldfi.simulation.CallContext#getRandom}, and of the jitter of a {@code Retry}. */
     long[] seeds() default 1;
 
-    /** The kinds to inject. The others are {@code outage}, {@code partition}, {@code hang}, {@code error} and {@code service-error}. */
-    String[] faultKinds() default {"crash", "drop-request", "drop-response"};
+    /** The kinds to inject. A simulation has all those of a mesh. */
+    String[] faultKinds() default {"crash", "drop-request", "drop-response", "zone-outage", "host-outage"};
 
     /** Globs of the fault ids to leave out, such as {@code crash:database.*}. */
     String[] exclude() default {};

@@ -9,7 +9,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.SpanKind;
+import org.ldfi.simulation.MidRunCrashes.CrashError;
 import org.ldfi.simulation.Timeline.Moment;
 import org.ldfi.simulation.Timeline.Step;
 
@@ -26,10 +28,14 @@ public final class CallContext {
     private final Map<String, Integer> countsByName = new HashMap<>();
     private final Step step;
     private int stepCount;
+    /** A hash of the input and of all that the handler has seen. */
+    private long historyHash;
+
     private @Nullable RandomGenerator random;
 
     /**
      * @param service empty in the client
+     * @param instance empty in the client
      * @param behaviour determines what a stateless handler does, together with the results of its children
      * @param replicaSuffix tells the replicas apart in the evidence, if each has its own objects
      * @param pathPrefix the path of the enclosing attempt with a slash, or empty in the client
@@ -37,6 +43,7 @@ public final class CallContext {
      */
     record Position(
             String service,
+            String instance,
             String input,
             String behaviour,
             String replicaSuffix,
@@ -48,6 +55,7 @@ public final class CallContext {
         this.run = run;
         this.span = span;
         this.position = position;
+        this.historyHash = position.behaviour().hashCode();
     }
 
     /** Returns the text that the caller has sent. */
@@ -69,6 +77,7 @@ public final class CallContext {
         checkUse(timeoutMs >= 1, "timeoutMs must be at least 1");
         String callName = service + position.branchSuffix();
         int number = countName(callName);
+        startStep("call-" + service + "-" + number);
         SpanNode attempt = run.performAttempt(
                 new SimulationRun.Attempt(service, input, callName + "@" + number, number, position, timeoutMs),
                 span.endMs,
@@ -82,7 +91,7 @@ public final class CallContext {
         String name = "parallel" + countName("(parallel)");
         List<SpanNode> spans = new ArrayList<>();
         for (Handler branch : branches) {
-            spans.add(runBranch(name + "-" + spans.size(), branch, span.stageCount));
+            spans.add(runBranch(name + "-" + spans.size(), branch, span.stageCount, hasSteps()));
         }
         return addStage(spans);
     }
@@ -108,9 +117,10 @@ public final class CallContext {
 
     String runDeadlineStage(long timeoutMs, Handler branch) {
         checkUse(timeoutMs >= 1, "timeoutMs must be at least 1");
-        SpanNode deadline = new SpanNode(
-                "deadline" + countName("(deadline)"), new SpanKind.Deadline(timeoutMs), span.endMs, span.stageCount);
-        deadline.setDeadlineChild(runBranch(deadline.name, branch, 0), timeoutMs);
+        String name = "deadline" + countName("(deadline)");
+        startStep("start-" + name);
+        SpanNode deadline = new SpanNode(name, new SpanKind.Deadline(timeoutMs), span.endMs, span.stageCount);
+        deadline.setDeadlineChild(runBranch(deadline.name, branch, 0, false), timeoutMs);
         return addStage(List.of(deadline)).get(0);
     }
 
@@ -118,11 +128,19 @@ public final class CallContext {
     public void sleep(long durationMs) {
         checkUse(durationMs >= 0, "durationMs must not be negative");
         span.endMs += durationMs;
+        checkInstance();
+        resumeHandler("");
+    }
+
+    void performBackoff(long durationMs) {
+        run.jitter.startBackoff(historyHash);
+        sleep(durationMs);
     }
 
     /** Records a side effect, such as a charge, for {@link Simulation#assertAtMost}. */
     public void incrementCounter(String counter) {
         checkUse(true, "");
+        startStep("increment-" + countName("(increment)"));
         run.incrementCounter(counter);
         addLeaf("add", new SpanKind.CounterAdd(counter), "ok");
     }
@@ -147,6 +165,55 @@ public final class CallContext {
 
     void checkUse(boolean hasValidArguments, String message) {
         run.checkUse(this, hasValidArguments, message);
+    }
+
+    String getInstance() {
+        return position.instance();
+    }
+
+    boolean hasCrashed() {
+        return span.isTruncated();
+    }
+
+    /** The handler's code goes on, and has seen {@code result}. */
+    void resumeHandler(String result) {
+        historyHash = (historyHash + result.hashCode() + 1) * 0x9E37_79B9_7F4A_7C15L;
+        run.jitter.resumeHandler(historyHash);
+    }
+
+    /** Adds the point of a {@code crash-before} fault. That is an internal span directly under a service's handler. */
+    private void startStep(String name) {
+        if (hasSteps()) {
+            SpanNode marker = new SpanNode(name, SpanKind.Internal.PLAIN, span.endMs, span.stageCount);
+            crashBeforeStep(marker);
+            addStage(List.of(marker));
+        }
+    }
+
+    private boolean hasSteps() {
+        return !position.instance().isEmpty() && position.branchSuffix().isEmpty();
+    }
+
+    private void crashBeforeStep(SpanNode child) {
+        if (run.crashes.isPossible
+                && run.crashes.fireFault(
+                        FaultKind.CRASH_BEFORE,
+                        position.pathPrefix().substring(0, position.pathPrefix().length() - 1)
+                                + FaultKind.STEP_SEPARATOR
+                                + child.name,
+                        this)) {
+            child.truncateSpan(child.startMs);
+        }
+    }
+
+    /** Ends the handler if its instance has crashed before the handler's present time. */
+    private void checkInstance() {
+        run.crashes.findCrashTimeMs(position.instance(), span.endMs, this).ifPresent(this::abortHandler);
+    }
+
+    private void abortHandler(long crashTimeMs) {
+        span.truncateSpan(crashTimeMs);
+        throw new CrashError();
     }
 
     Step createStep() {
@@ -198,7 +265,7 @@ public final class CallContext {
     }
 
     /** A branch may depend on all that this handler has seen. One with mutable captures may tell it more than its response. */
-    private SpanNode runBranch(String name, Handler branch, int branchStage) {
+    private SpanNode runBranch(String name, Handler branch, int branchStage, boolean isStep) {
         run.isStructured &=
                 run.sharedObjects.attachBranch("/" + position.pathPrefix() + position.branchSuffix(), branch);
         StringBuilder behaviour =
@@ -207,11 +274,18 @@ public final class CallContext {
                 behaviour.append('/').append(child.result.length()).append(':').append(child.result));
         SpanNode child = new SpanNode(
                 name, new SpanKind.Internal(behaviour + position.replicaSuffix(), false), span.endMs, branchStage);
+        if (isStep) {
+            crashBeforeStep(child);
+        }
+        if (child.isTruncated()) {
+            return child;
+        }
         run.invokeHandler(
                 branch,
                 child,
                 new Position(
                         position.service(),
+                        position.instance(),
                         position.input(),
                         behaviour.toString(),
                         position.replicaSuffix(),
@@ -223,7 +297,17 @@ public final class CallContext {
     private List<String> addStage(List<SpanNode> children) {
         span.stageCount++;
         span.children.addAll(children);
+        long startMs = span.endMs;
         children.forEach(child -> span.endMs = Math.max(span.endMs, child.endMs));
+        if (span.endMs > startMs) {
+            checkInstance();
+        }
+        for (SpanNode child : children) {
+            if (child.isTruncated()) {
+                abortHandler(child.endMs);
+            }
+            resumeHandler(child.result);
+        }
         return children.stream().map(child -> child.result).toList();
     }
 

@@ -13,7 +13,7 @@ final class RetryClock {
             if (context == null) {
                 Thread.sleep(durationMs);
             } else {
-                context.sleep(durationMs);
+                context.performBackoff(durationMs);
             }
         });
     }

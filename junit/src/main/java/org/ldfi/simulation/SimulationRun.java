@@ -18,6 +18,7 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Span;
 import org.ldfi.model.SpanKind;
 import org.ldfi.simulation.CallContext.Position;
+import org.ldfi.simulation.MidRunCrashes.CrashError;
 
 /** One run of a {@link Simulation}. Handlers run depth first on the calling thread, and each has its own virtual clock. */
 final class SimulationRun {
@@ -28,13 +29,12 @@ final class SimulationRun {
     private static final String PENDING_BRANCH_MESSAGE =
             "after startBranch, the next step of a handler must be get on its Future";
     private static final long LATENCY_MS = 1;
-    /** A destination makes the error of a fault the result {@code error} in unstructured evidence too. No fault uses its delay. */
-    private static final Destination DESTINATION = new Destination(null, null, 1);
-
     private static final int MAX_ATTEMPT_COUNT = 100_000;
 
     final Experiment experiment;
     final Timeline timeline;
+    final BackoffJitter jitter;
+    final MidRunCrashes crashes;
     final SharedObjects sharedObjects = new SharedObjects(this);
     /** What the handlers have thrown, innermost first. */
     final List<Throwable> exceptions = new ArrayList<>();
@@ -60,10 +60,12 @@ final class SimulationRun {
         }
     }
 
-    SimulationRun(Simulation simulation, Experiment experiment, Timeline timeline) {
+    SimulationRun(Simulation simulation, Experiment experiment, Timeline timeline, BackoffJitter jitter) {
         this.simulation = simulation;
         this.experiment = experiment;
         this.timeline = timeline;
+        this.jitter = jitter;
+        this.crashes = new MidRunCrashes(experiment.faults(), timeline);
     }
 
     /** Runs the client, and then the tests of the counters. */
@@ -73,7 +75,7 @@ final class SimulationRun {
             throw new InvalidUseError("the simulation has no client; call setClient");
         }
         CallContext context =
-                new CallContext(this, root, new Position("", "", "(client)", "", "", ""), Timeline.Step.ROOT);
+                new CallContext(this, root, new Position("", "", "", "(client)", "", "", ""), Timeline.Step.ROOT);
         Throwable failure;
         try (sharedObjects) {
             simulation.servicesByName.forEach(this::attachService);
@@ -146,7 +148,9 @@ final class SimulationRun {
         String path = attempt.caller().pathPrefix() + attempt.name();
         String callerService = attempt.caller().service();
         String link = callerService.isEmpty() ? null : callerService + FaultKind.LINK_SEPARATOR + attempt.service();
-        AttemptAddress address = new AttemptAddress(path, instance, attempt.service(), link, null, null);
+        Destination destination = simulation.getDestination(attempt.service(), replicaIndex);
+        AttemptAddress address =
+                new AttemptAddress(path, instance, attempt.service(), link, destination.zone(), destination.host());
         FaultSet faults = experiment.faults();
         SpanNode span = new SpanNode(
                 attempt.name(),
@@ -156,7 +160,7 @@ final class SimulationRun {
                         LATENCY_MS,
                         behaviour + replicaSuffix,
                         attempt.service(),
-                        DESTINATION),
+                        destination),
                 startMs,
                 stage);
         span.result = "timeout";
@@ -165,41 +169,56 @@ final class SimulationRun {
             return span;
         }
         SpanNode handler = new SpanNode("handler", SpanKind.Internal.PLAIN, startMs + LATENCY_MS, 0);
-        if (faults.hasEffect(FaultEffect.REFUSED, address)) {
+        long responseTimeMs = LATENCY_MS;
+        boolean isLost = faults.hasEffect(FaultEffect.RESPONSE_LOST, address);
+        if (faults.hasEffect(FaultEffect.REFUSED, address)
+                || crashes.findCrashTimeMs(instance, handler.startMs, getCurrentContext())
+                        .isPresent()) {
             handler.result = "unavailable";
         } else if (faults.hasEffect(FaultEffect.ERROR_RESPONSE, address)) {
             handler.result = "error";
         } else {
             span.children.add(handler);
-            invokeHandler(
+            CallContext context = invokeHandler(
                     service.replicas().get(replicaIndex),
                     handler,
-                    new Position(attempt.service(), attempt.input(), behaviour, replicaSuffix, path + "/", ""));
+                    new Position(
+                            attempt.service(), instance, attempt.input(), behaviour, replicaSuffix, path + "/", ""));
+            isLost |= context.hasCrashed() || crashes.fireFault(FaultKind.CRASH_DURING, path, context);
+            responseTimeMs +=
+                    faults.hasEffect(FaultEffect.RESPONSE_DELAYED, address) ? destination.serviceDelayMs() : 0;
         }
-        if (!faults.hasEffect(FaultEffect.RESPONSE_LOST, address) && handler.endMs + LATENCY_MS <= span.endMs) {
+        if (!isLost && handler.endMs + responseTimeMs <= span.endMs) {
             span.result = handler.result;
-            span.endMs = handler.endMs + LATENCY_MS;
+            span.endMs = handler.endMs + responseTimeMs;
         }
         return span;
     }
 
-    /** Runs {@code handler}, and records its children, result and end in {@code span}. */
-    void invokeHandler(Handler handler, SpanNode span, Position position) {
+    /** Runs {@code handler}, records its children, result and end in {@code span}, and returns the context that it had. */
+    CallContext invokeHandler(Handler handler, SpanNode span, Position position) {
         CallContext context =
                 new CallContext(this, span, position, getCurrentContext().createStep());
         Response response = invokeHandler(handler, context);
+        if (context.hasCrashed()) {
+            return context;
+        }
         if (response.failure() instanceof AssertionError) {
             incrementCounter(ASSERTION_COUNTER);
             context.addLeaf("assertion", new SpanKind.CounterAdd(ASSERTION_COUNTER), "ok");
         }
         span.result = response.result();
+        return context;
     }
 
     private Response invokeHandler(Handler handler, CallContext context) {
         CallContext outerContext = CURRENT_CONTEXT.get();
         CURRENT_CONTEXT.set(context);
         try {
+            context.resumeHandler("");
             return new Response(String.valueOf(handler.handle(context)), null);
+        } catch (CrashError e) {
+            return new Response("error", e);
         } catch (Exception | AssertionError e) {
             exceptions.add(e);
             return new Response("error", e);
@@ -231,6 +250,9 @@ final class SimulationRun {
             throw recordInvalidUse(
                     "a CallContext was used outside its handler or on another thread; a branch must use its own context");
         }
+        if (context.hasCrashed()) {
+            throw new CrashError();
+        }
         if (context.hasPendingBranch) {
             throw recordInvalidUse(PENDING_BRANCH_MESSAGE);
         }
@@ -244,6 +266,9 @@ final class SimulationRun {
         CallContext context = CURRENT_CONTEXT.get();
         if (context == null) {
             throw recordInvalidUse("a circuit breaker or a bulkhead of a simulation was used on another thread");
+        }
+        if (context.hasCrashed()) {
+            throw new CrashError();
         }
         return context;
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.ldfi.lineage.RecentRuns;
 import org.ldfi.model.CampaignContext;
 import org.ldfi.model.CounterNameCheck;
@@ -12,19 +13,14 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.InputException;
+import org.ldfi.model.OfferedKinds;
 import org.ldfi.model.Target;
 
 /** A {@link Simulation} as the target of a campaign. */
 public final class SimulationTarget implements Target {
-    static final List<FaultKind> FAULT_KINDS = List.of(
-            FaultKind.CRASH,
-            FaultKind.DROP_REQUEST,
-            FaultKind.DROP_RESPONSE,
-            FaultKind.OUTAGE,
-            FaultKind.PARTITION,
-            FaultKind.HANG,
-            FaultKind.ERROR,
-            FaultKind.SERVICE_ERROR);
+    static final List<FaultKind> FAULT_KINDS = Stream.concat(
+                    OfferedKinds.COMMAND.kinds().stream(), OfferedKinds.COMMAND.declarable().stream())
+            .toList();
 
     private static final int MAX_PASS_COUNT = 1000;
 
@@ -85,7 +81,7 @@ public final class SimulationTarget implements Target {
         }
     }
 
-    /** Runs {@code experiment} on the calling thread: once, or in several passes if overlapping calls share a {@link Timeline}. */
+    /** Runs {@code experiment} on the calling thread: once, or in several passes if it has jitter, a mid-run crash, or overlapping calls on one breaker or bulkhead. */
     public Replay replayExperiment(Experiment experiment) {
         SimulationRun run = runPasses(experiment);
         return new Replay(run.getEvidence(), run.exceptions);
@@ -94,15 +90,18 @@ public final class SimulationTarget implements Target {
     private SimulationRun runPasses(Experiment experiment) {
         checkFaultKinds(experiment.faults().faults().stream().map(Fault::kind).toList());
         Timeline timeline = new Timeline();
+        BackoffJitter jitter = new BackoffJitter(experiment.seed());
         for (int passCount = 0; passCount < MAX_PASS_COUNT; passCount++) {
             Simulation simulation = new Simulation();
             definition.accept(simulation);
-            SimulationRun run = new SimulationRun(simulation, experiment, timeline);
-            run.runClient();
-            if (timeline.isConsistent()) {
+            SimulationRun run = new SimulationRun(simulation, experiment, timeline, jitter);
+            if (!jitter.runPass(run::runClient)) {
+                timeline = new Timeline();
+            } else if (timeline.isConsistent()) {
                 return run;
+            } else {
+                timeline = timeline.createNextPass();
             }
-            timeline = timeline.createNextPass();
         }
         throw new SimulationRun.InvalidUseError(
                 "the calls on a circuit breaker or a bulkhead have no stable order after "

@@ -2,6 +2,7 @@ package org.ldfi.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.ldfi.model.Results;
 import org.ldfi.model.Span;
 import org.ldfi.model.SpanKind;
 
@@ -27,8 +28,25 @@ final class SpanNode {
     /** Ends this deadline with {@code child}, or with {@code timeout} after {@code timeoutMs}. */
     void setDeadlineChild(SpanNode child, long timeoutMs) {
         children.add(child);
-        endMs = child.endMs - startMs > timeoutMs ? startMs + timeoutMs : child.endMs;
-        result = child.endMs > endMs ? "timeout" : child.result;
+        long expiryMs = startMs + timeoutMs;
+        boolean hasExpired = child.endMs - startMs > timeoutMs || (child.isTruncated() && child.endMs == expiryMs);
+        endMs = hasExpired ? expiryMs : child.endMs;
+        result = hasExpired ? "timeout" : child.result;
+    }
+
+    boolean isTruncated() {
+        return result.equals(Results.CRASHED);
+    }
+
+    /** Ends this span, and its attempts and deadlines that are still open, at the crash time of their instance. */
+    void truncateSpan(long crashTimeMs) {
+        result = Results.CRASHED;
+        endMs = crashTimeMs;
+        if (kind instanceof SpanKind.Internal) {
+            children.stream()
+                    .filter(child -> child.endMs > crashTimeMs)
+                    .forEach(child -> child.truncateSpan(crashTimeMs));
+        }
     }
 
     /** Adds this span and then its descendants to {@code spans}, with their indexes as ids. */

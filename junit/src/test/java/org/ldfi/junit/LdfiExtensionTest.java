@@ -135,11 +135,18 @@ class LdfiExtensionTest {
                 "partition:front>store",
                 "hang:store.0",
                 "error:front@1/store@1",
-                "service-error:store")) {
+                "service-error:store",
+                "service-delay:store",
+                "zone-outage:east",
+                "host-outage:n1",
+                "crash-during:front@1/store@1",
+                "crash-before:front@1#call-store-1")) {
             Fault fault = Fault.parse(id);
             LocalResult result = new LocalCampaign(() -> new SimulationTarget(simulation -> simulation
                             .addService("store", 1, context -> "ok")
                             .addService("front", 1, context -> context.call("store", 10))
+                            .setZones("store", "east")
+                            .setHosts("store", "n1")
                             .setClient(context -> context.call("front", 50))))
                     .setFilter(new FaultFilter(List.of(fault.kind()), List.of(id), List.of()))
                     .run();

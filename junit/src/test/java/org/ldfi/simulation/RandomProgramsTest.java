@@ -7,6 +7,7 @@ import io.github.resilience4j.bulkhead.BulkheadConfig;
 import io.github.resilience4j.circuitbreaker.CircuitBreaker;
 import io.github.resilience4j.circuitbreaker.CircuitBreakerConfig;
 import io.github.resilience4j.circuitbreaker.CircuitBreakerConfig.SlidingWindowType;
+import io.github.resilience4j.core.IntervalFunction;
 import io.github.resilience4j.retry.Retry;
 import io.github.resilience4j.retry.RetryConfig;
 import java.time.Duration;
@@ -43,6 +44,11 @@ class RandomProgramsTest {
         return LongStream.range(0, Long.getLong("programs.count", 24));
     }
 
+    /** Each call has more injection points with mid-run crashes, so the exhaustive search takes longer. */
+    static LongStream listFewSeeds() {
+        return listSeeds().limit(listSeeds().count() / 4);
+    }
+
     @ParameterizedTest
     @MethodSource("listSeeds")
     void failingSetsEqualThoseOfTheExhaustiveSearch(long seed) {
@@ -52,13 +58,40 @@ class RandomProgramsTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void breakersAndBulkheadsKeepTheSearchExact(long seed) {
-        assertExactSearch(new SimulationTarget(simulation -> definePolicyProgram(simulation, seed)), seed, true);
+        assertExactSearch(new SimulationTarget(simulation -> definePolicyProgram(simulation, seed, false)), seed, true);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFewSeeds")
+    void jitterZonesDelaysAndMidRunCrashesKeepTheSearchExact(long seed) {
+        SimulationTarget target = new SimulationTarget(simulation -> {
+            if (seed % 3 == 0) {
+                definePolicyProgram(simulation, seed, true);
+                simulation.setZones("front", "a", "b").setZones("back", "b", "a");
+            } else {
+                defineProgram(simulation, seed);
+                simulation
+                        .setZones("s2", "a", "b")
+                        .setZones("s3", "a")
+                        .setHosts("s1", "n")
+                        .setHosts("s3", "m", "n");
+            }
+            simulation.setServiceDelayMs(25);
+        });
+        List<FaultKind> kinds = Stream.of(
+                        "drop-response crash-during crash-before service-delay zone-outage host-outage".split(" "))
+                .map(FaultKind::parse)
+                .toList();
+
+        assertExactSearch(target, 2, new FaultFilter(kinds, List.of(), List.of()), seed % 2 == 1 || seed % 3 == 0);
     }
 
     private static void assertExactSearch(SimulationTarget target, long seed, boolean mayHideState) {
-        int maxFaults = seed % 3 == 0 ? 3 : 2;
-        FaultFilter filter = seed % 3 == 1 ? ALL_KINDS : FaultFilter.DEFAULT;
+        assertExactSearch(target, seed % 3 == 0 ? 3 : 2, seed % 3 == 1 ? ALL_KINDS : FaultFilter.DEFAULT, mayHideState);
+    }
 
+    private static void assertExactSearch(
+            SimulationTarget target, int maxFaults, FaultFilter filter, boolean mayHideState) {
         // Without an audit, nothing repairs a wrong prediction.
         LocalResult result = new LocalCampaign(() -> target)
                 .setMaxFaults(maxFaults)
@@ -111,7 +144,7 @@ class RandomProgramsTest {
     }
 
     /** The client calls {@code front} several times, in part at once, and its replicas protect their calls of {@code back}. */
-    private static void definePolicyProgram(Simulation simulation, long seed) {
+    private static void definePolicyProgram(Simulation simulation, long seed, boolean hasJitter) {
         SplittableRandom random = new SplittableRandom(seed);
         CircuitBreakerConfig config = CircuitBreakerConfig.custom()
                 .slidingWindowType(
@@ -128,10 +161,12 @@ class RandomProgramsTest {
                 .maxConcurrentCalls(random.nextInt(4) == 0 ? random.nextInt(1, 4) : 25)
                 .maxWaitDuration(Duration.ofMillis(random.nextInt(2) * 10L))
                 .build();
-        RetryConfig retryConfig = RetryConfig.custom()
-                .maxAttempts(random.nextInt(1, 4))
-                .waitDuration(Duration.ofMillis(random.nextInt(3) * 5L))
-                .retryExceptions(CallFailedException.class)
+        RetryConfig.Builder<Object> retryBuilder =
+                RetryConfig.custom().maxAttempts(random.nextInt(1, 4)).retryExceptions(CallFailedException.class);
+        long waitMs = random.nextInt(3) * 5L;
+        RetryConfig retryConfig = (hasJitter
+                        ? retryBuilder.intervalFunction(IntervalFunction.ofExponentialRandomBackoff(waitMs + 10, 2))
+                        : retryBuilder.waitDuration(Duration.ofMillis(waitMs)))
                 .build();
         Supplier<Handler> handlers = () -> {
             CircuitBreaker breaker = CircuitBreaker.of("back", config);

@@ -7,13 +7,16 @@ import io.github.resilience4j.bulkhead.Bulkhead;
 import io.github.resilience4j.bulkhead.BulkheadConfig;
 import io.github.resilience4j.circuitbreaker.CircuitBreaker;
 import io.github.resilience4j.circuitbreaker.CircuitBreakerConfig;
+import io.github.resilience4j.core.IntervalFunction;
 import io.github.resilience4j.retry.Retry;
+import io.github.resilience4j.retry.RetryConfig;
 import io.github.resilience4j.timelimiter.TimeLimiter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
@@ -163,6 +166,36 @@ class Resilience4jTest {
                     return "ok";
                 }))
                 .hasMessageContaining("must be get on its Future");
+    }
+
+    @Test
+    void jitterDependsOnlyOnTheSeed() {
+        List<Long> durationsMs = LongStream.of(1, 1, 2)
+                .mapToObj(seed -> runJitteredRetry(seed, () -> ""))
+                .peek(evidence -> assertThat(evidence.nondeterminism()).isNull())
+                .map(evidence -> evidence.spans().get(0).endMs())
+                .toList();
+
+        assertThat(durationsMs.get(0)).isEqualTo(durationsMs.get(1)).isNotEqualTo(durationsMs.get(2));
+        assertThat(durationsMs).allMatch(durationMs -> durationMs >= 100_000 && durationMs <= 301_000);
+    }
+
+    @Test
+    void randomIdOfARetryIsNotSeeded() {
+        assertThat(runJitteredRetry(1, () -> "id " + Math.random()).nondeterminism())
+                .contains("run/store@1 started");
+    }
+
+    private static Evidence runJitteredRetry(long seed, Supplier<String> inputs) {
+        Retry retry = Retry.of(
+                "r",
+                RetryConfig.custom()
+                        .intervalFunction(IntervalFunction.ofRandomized(100_000, 0.5))
+                        .build());
+        return new SimulationTarget(simulation -> simulation
+                        .addService("store", 1, context -> "error")
+                        .setClient(context -> retry.executeSupplier(() -> context.call("store", inputs.get(), 10))))
+                .run(new Experiment(seed, Request.EMPTY, FaultSet.of()));
     }
 
     private static CircuitBreakerConfig.Builder createConfig() {
