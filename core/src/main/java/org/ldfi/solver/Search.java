@@ -67,17 +67,23 @@ public final class Search {
 
     /** Starts a search of a mesh that continues from the experiments of another {@link SearchVersion}. */
     public Search(SearchOptions options, long maxExperiments, Stream<CountedExperiment> inherited) {
-        this(options, maxExperiments, inherited, true);
+        this(options, maxExperiments, inherited, Stream.empty(), true);
     }
 
     /**
-     * Starts a search that continues from the experiments of another {@link SearchVersion}. They stay counted. Their
-     * lineage is not trusted, so those that are needed run again, which the budget is not charged for.
+     * Starts a search that continues from the experiments of another {@link SearchVersion}. They stay counted. Those whose
+     * traces are needed and are not among {@code inheritedRuns} run again, which the budget is not charged for.
      *
+     * @param inheritedRuns the {@link InheritedRuns} of {@code inherited}, in the order in which they were applied
      * @param isMesh whether the target is known to be a mesh; otherwise a pass without a target version runs again too
      */
-    public Search(SearchOptions options, long maxExperiments, Stream<CountedExperiment> inherited, boolean isMesh) {
-        this(options, maxExperiments, inherited, isMesh, Strategies::createStrategy);
+    public Search(
+            SearchOptions options,
+            long maxExperiments,
+            Stream<CountedExperiment> inherited,
+            Stream<TaskResult.Ran> inheritedRuns,
+            boolean isMesh) {
+        this(options, maxExperiments, inherited, inheritedRuns, isMesh, Strategies::createStrategy);
     }
 
     Search(
@@ -85,13 +91,14 @@ public final class Search {
             long maxExperiments,
             Stream<CountedExperiment> inherited,
             Strategies.Factory factory) {
-        this(options, maxExperiments, inherited, true, factory);
+        this(options, maxExperiments, inherited, Stream.empty(), true, factory);
     }
 
     private Search(
             SearchOptions options,
             long maxExperiments,
             Stream<CountedExperiment> inherited,
+            Stream<TaskResult.Ran> inheritedRuns,
             boolean isMesh,
             Strategies.Factory factory) {
         this.options = options;
@@ -112,7 +119,7 @@ public final class Search {
         // The warm lineage holds indexes into the warm start.
         SearchOptions warmOptions = options.withWarmStart(
                 Stream.concat(options.warmStart().stream(), guesses).toList(), List.of(), options.warmLineage());
-        host.startFirstStrategy(choice -> factory.createStrategy(choice, warmOptions, null, host));
+        host.startFirstStrategy(choice -> factory.createStrategy(choice, warmOptions, null, host), inheritedRuns);
         finishStep();
     }
 

@@ -8,19 +8,33 @@ import java.util.HexFormat;
 import java.util.Objects;
 
 /**
- * Identifies the code that turns results into tasks. Task ids, jobs, answers and observations have a meaning only within
+ * Identifies the code that turns results into tasks. Task ids, jobs and answers have a meaning only within
  * one search version. The build computes it from the sources without their comments, so no change can be overlooked;
  * core/pom.xml lists them. Of the dependencies it covers only fastutil, so an update of any other allows a rolling restart.
+ *
+ * <p>Its first 16 bits are the <em>evidence version</em>, within which the judgements and observations of the guarded search
+ * keep their meaning. {@code EvidenceVersionTest} fails if a change needs a new one.
  */
 public final class SearchVersion {
-    public static final long CURRENT = readVersion();
+    /** The first 16 bits of the search version of release 0.5.0. A new value must differ from those of all releases. */
+    private static final long EVIDENCE_VERSION = 0x8f01;
+
+    private static final int DIGEST_BIT_COUNT = 48;
+
+    public static final long CURRENT = (EVIDENCE_VERSION << DIGEST_BIT_COUNT) | readDigest();
 
     private SearchVersion() {}
 
-    private static long readVersion() {
+    /** Returns whether this version can learn from the guarded search's results under {@code searchVersion}. */
+    public static boolean hasCurrentEvidence(long searchVersion) {
+        return searchVersion >>> DIGEST_BIT_COUNT == EVIDENCE_VERSION;
+    }
+
+    private static long readDigest() {
         try (InputStream input = Objects.requireNonNull(
                 SearchVersion.class.getResourceAsStream("search-version"), "the build wrote no search-version")) {
-            return HexFormat.fromHexDigitsToLong(new String(input.readNBytes(16), StandardCharsets.US_ASCII));
+            return HexFormat.fromHexDigitsToLong(
+                    new String(input.readNBytes(DIGEST_BIT_COUNT / 4), StandardCharsets.US_ASCII));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -17,7 +17,8 @@ public interface Strategy {
     void start();
 
     /**
-     * Receives the first result of each distinct experiment, whatever it ran for.
+     * Receives the first result of each distinct experiment, whatever it ran for. The guarded search also gets the
+     * {@link InheritedRuns}, before {@link #start}.
      *
      * @param round the length of the chain of dependent experiments that ends with this one
      */

@@ -21,6 +21,11 @@ public interface StrategyContext {
     @Nullable
     Judgement getJudgement(Experiment experiment);
 
+    /** Hides the complete {@link InheritedRuns} from {@link #getJudgement}, and returns whether it showed any until now. */
+    default boolean allowInheritedRunsAgain() {
+        return false;
+    }
+
     /** Returns the index of an experiment that has a result, in the order in which experiments were counted. */
     int getCountedIndex(Experiment experiment);
 

@@ -2,6 +2,7 @@ package org.ldfi.solver;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
@@ -32,6 +34,9 @@ final class StrategyHost implements StrategyContext {
 
     private final BitSet scriptIndexes = new BitSet();
     private final Map<Integer, Integer> scriptIndexesByProbeId = new HashMap<>();
+
+    /** The inherited rows whose observations the current strategy has, so that they need not run again. */
+    private final BitSet learnedRows = new BitSet();
 
     private int workerShare;
     private SearchOptions.Mode mode;
@@ -59,10 +64,37 @@ final class StrategyHost implements StrategyContext {
         this.workerShare = options.workerCount();
     }
 
-    /** Starts the strategy that {@code factory} creates for the planner's first choice. */
-    void startFirstStrategy(Function<SearchPlanner.Choice, Strategy> factory) {
+    /** Starts the strategy that {@code factory} creates for the planner's first choice. A guarded one first gets {@code inheritedRuns}. */
+    void startFirstStrategy(Function<SearchPlanner.Choice, Strategy> factory, Stream<TaskResult.Ran> inheritedRuns) {
         SearchPlanner.Choice choice = planner.chooseFirstSearch();
-        startStrategy(choice.mode(), factory.apply(choice));
+        setStrategy(choice.mode(), factory.apply(choice));
+        if (mode == SearchOptions.Mode.GUARDED) {
+            InheritedRuns.matchRuns(inheritedRuns, experiments, this::deliverInheritedRun);
+        }
+        getStrategy().start();
+    }
+
+    /** An incomplete run is a fact about its experiment, so the strategy gets it once, whether or not it runs again. */
+    private void deliverInheritedRun(TaskResult.Ran run, int row) {
+        learnedRows.set(row);
+        if (handover == null && (!isIncomplete(row) || requests.markDelivered(row))) {
+            auditBudget.recordExperiment(run.elapsedMs());
+            getStrategy()
+                    .acceptResult(
+                            experiments.getExperiment(row), run.judgement(), run.observation(), 0, run.elapsedMs());
+        }
+    }
+
+    private boolean isIncomplete(int row) {
+        return experiments.getCountedOutcome(experiments.getCountedIndex(row)) == Outcome.MISSING_EVIDENCE;
+    }
+
+    @Override
+    public boolean allowInheritedRunsAgain() {
+        int[] completeRows =
+                learnedRows.stream().filter(row -> !isIncomplete(row)).toArray();
+        Arrays.stream(completeRows).forEach(learnedRows::clear);
+        return completeRows.length > 0;
     }
 
     Strategy getStrategy() {
@@ -154,11 +186,13 @@ final class StrategyHost implements StrategyContext {
         }
         conclusions.withdrawSets();
         requests.cancelRequests();
-        startStrategy(choice.mode(), Strategies.createStrategy(choice, options, profile, this));
+        learnedRows.clear();
+        setStrategy(choice.mode(), Strategies.createStrategy(choice, options, profile, this));
+        getStrategy().start();
         conclusions.requestConfirmations(requests);
     }
 
-    private void startStrategy(SearchOptions.Mode newMode, Strategy newStrategy) {
+    private void setStrategy(SearchOptions.Mode newMode, Strategy newStrategy) {
         // A worker starts with the mode of the options, and follows each switch.
         if (strategy != null || newMode != mode) {
             deltas.add(DeltaEnvelope.encodeSwitch(newMode));
@@ -167,7 +201,6 @@ final class StrategyHost implements StrategyContext {
         mode = newMode;
         strategy = newStrategy;
         experiments.setCauseRefiner(newStrategy::refineCause);
-        newStrategy.start();
     }
 
     @Override
@@ -193,6 +226,7 @@ final class StrategyHost implements StrategyContext {
         // neither notes nor a version.
         Judgement judgement = experiments.getJudgement(row);
         return experiments.hasResult(row)
+                        || learnedRows.get(row)
                         || (mode == SearchOptions.Mode.WHOLE_RUN
                                 && judgement.outcome() == Outcome.PASS
                                 && !judgement.isRealTime()

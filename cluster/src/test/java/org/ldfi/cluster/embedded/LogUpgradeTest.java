@@ -37,6 +37,7 @@ import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.solver.CountedExperiment;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SearchVersion;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.proto.JudgementMessage;
 import org.ldfi.solver.proto.OutcomeCode;
@@ -83,6 +84,48 @@ class LogUpgradeTest {
             assertThat(runCampaign(name, definition).failingSets()).isEqualTo(expectedSets);
             assertThat(runCount).as("runs after a second start").hasValue(0);
         }
+    }
+
+    /** The second upgrade inherits what the first has inherited. Each finding is confirmed again, by two runs. */
+    @Test
+    void twoUpgradesWithinOneEvidenceVersionRepeatOnlyConfirmations() throws IOException {
+        CampaignDefinition.Builder definition = createDefinition(SearchOptions.Mode.GUARDED);
+        definition.getSearchOptionsBuilder().setAuditCount(0);
+        Ending before = runCampaign("0", definition);
+
+        for (int upgradeCount = 1; upgradeCount <= 2; upgradeCount++) {
+            String name = String.valueOf(upgradeCount);
+            writeEntries(
+                    name,
+                    readEntries(String.valueOf(upgradeCount - 1)).stream()
+                            .map(entry -> entry.toBuilder()
+                                    .setSearchVersion(entry.getSearchVersion() + 1)
+                                    .build())
+                            .toList());
+
+            Ending after = runCampaign(name, definition);
+
+            assertThat(after.failingSets()).isEqualTo(before.failingSets());
+            assertThat(after.experiments()).isEqualTo(before.experiments());
+            assertThat(runCount).hasValue(2 * after.status().getFindingsCount());
+            assertThat(runCampaign(name, definition).failingSets()).isEqualTo(before.failingSets());
+        }
+    }
+
+    @Test
+    void anInheritedResultThatCannotBeDecodedOnlyCostsTheLineage() throws IOException {
+        CampaignDefinition.Builder definition = createDefinition(SearchOptions.Mode.GUARDED);
+        Ending before = runCampaign("old", definition);
+        writeOtherVersion("other", readEntries("old"), report -> report.setIsCompressed(true));
+        writeEntries(
+                "new",
+                readEntries("other").stream()
+                        .map(entry -> entry.toBuilder()
+                                .setSearchVersion(SearchVersion.CURRENT + 1)
+                                .build())
+                        .toList());
+
+        assertThat(runCampaign("new", definition).failingSets()).isEqualTo(before.failingSets());
     }
 
     @Test
@@ -286,7 +329,7 @@ class LogUpgradeTest {
     private List<Experiment> writeOtherVersion(
             String name, List<LogEntry> entries, Consumer<TaskReport.Builder> editRun) throws IOException {
         List<Experiment> experiments = new ArrayList<>();
-        EntryGroup.Builder group = EntryGroup.newBuilder().setTerm(1);
+        List<LogEntry> edited = new ArrayList<>();
         for (LogEntry original : entries) {
             LogEntry.Builder entry = original.toBuilder().setSearchVersion(~original.getSearchVersion());
             List<TaskReport.Builder> reports = entry.getCommandsBuilderList().stream()
@@ -305,12 +348,18 @@ class LogUpgradeTest {
                     report.getResultBuilder().setAnswer(UNREADABLE);
                 }
             }
-            group.addEntries(entry.build().toByteString());
+            edited.add(entry.build());
         }
+        writeEntries(name, edited);
+        return experiments.stream().distinct().toList();
+    }
+
+    private void writeEntries(String name, List<LogEntry> entries) throws IOException {
+        EntryGroup.Builder group = EntryGroup.newBuilder().setTerm(1);
+        entries.forEach(entry -> group.addEntries(entry.toByteString()));
         try (LogFile file =
                 LogFile.open(Files.createDirectory(directory.resolve(name)).resolve("log"), payload -> {})) {
             file.appendRecord(group.build().toByteString());
         }
-        return experiments.stream().distinct().toList();
     }
 }

@@ -3,6 +3,7 @@ package org.ldfi.campaign.state;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.CoverageCodec;
 import org.ldfi.campaign.proto.CampaignDefinition;
@@ -32,7 +33,7 @@ import org.ldfi.solver.SolverCodec;
  *
  * <p>Only the {@link SearchVersion} that wrote a history can replay it. Another version adopts the campaign's end record,
  * and otherwise follows the entries with a {@link ForeignReplay}. A campaign that still runs keeps its counted
- * experiments, and starts its search again with the first entry of a new version.
+ * experiments and their lineage, and starts its search again with the first entry of a new version.
  */
 public final class Campaign {
     public static final List<ExportSection> EXPORT_SECTIONS = SearchViews.SECTIONS;
@@ -202,7 +203,17 @@ public final class Campaign {
         if (step.searchVersion() == getHistoryVersion()) {
             return;
         }
-        record.setDiscardedExperimentCount(record.getDiscardedExperimentCount() + discardSearch());
+        try {
+            restartSearch(step, SearchVersion.hasCurrentEvidence(getHistoryVersion()));
+        } catch (RuntimeException exception) {
+            // The earlier version may have failed on the same result. Every coordinator would throw here on every
+            // start.
+            restartSearch(step, false);
+        }
+    }
+
+    private void restartSearch(Step step, boolean keepsRuns) {
+        record.setDiscardedExperimentCount(record.getDiscardedExperimentCount() + discardSearch(keepsRuns));
         discoveries.clearDiscoveries();
         // The new search gets the whole duration, as it has to confirm every finding again.
         record.setSearchVersion(step.searchVersion()).setOriginMs(step.timeMs()).clearProgress();
@@ -265,7 +276,7 @@ public final class Campaign {
     /** Discards the results that a discovery has invalidated. Their time still counts toward the budget. */
     private void restartSearchIfDue() {
         if (running != null && discoveries.isRestartPending()) {
-            discoveries.recordRestart(discardSearch());
+            discoveries.recordRestart(discardSearch(false));
             record.clearProgress().setEndCount(record.getEndCount() + 1);
             loadSearch();
         }
@@ -482,7 +493,7 @@ public final class Campaign {
             replay = null;
         } else {
             record.setForeignSearchVersion(getHistoryVersion()).clearSearchVersion();
-            search = data.createSearch(data.getExperimentCount());
+            search = data.createSearch(data.getExperimentCount(), Stream.empty());
         }
         running = new Running(data.readDefinition(), search, new CampaignBlobs(data.readEncodedDefinition(), search));
     }
@@ -491,10 +502,10 @@ public final class Campaign {
         return new ForeignReplay(record, data, getSearch(), countedTaskIds, failedAttempts);
     }
 
-    /** Keeps only what has a meaning in every search version, and returns the number of discarded experiments. */
-    private int discardSearch() {
-        data.discardHistory();
+    /** Keeps only the experiments and, with {@code keepsRuns}, their observations. Returns the number of discarded experiments. */
+    private int discardSearch(boolean keepsRuns) {
         int discardedCount = data.discardServiceExperiments();
+        data.discardHistory(keepsRuns && discardedCount == 0);
         witnesses.clearWitnesses();
         data.addBudgetChange(record.getMaxExperiments());
         countedTaskIds.clear();

@@ -13,12 +13,15 @@ import org.ldfi.campaign.proto.HistoryItem;
 import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.campaign.proto.ProgressSample;
 import org.ldfi.campaign.proto.SectionPage;
+import org.ldfi.campaign.transfer.ResultPayloads;
 import org.ldfi.model.Judgement;
 import org.ldfi.solver.CountedExperiment;
 import org.ldfi.solver.FailingSetCodec;
+import org.ldfi.solver.InheritedRuns;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.TargetProfile;
+import org.ldfi.solver.TaskResult;
 import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.proto.CountedExperimentMessage;
 import org.ldfi.solver.proto.ExperimentMessage;
@@ -106,9 +109,16 @@ final class CampaignData {
         return getSection(ExportSection.EXPORT_SECTION_EXPERIMENTS).getItemCount();
     }
 
-    /** Deletes the history and the lineage, which belong to one search version. The experiments stay. */
-    void discardHistory() {
+    /**
+     * Deletes the history and the lineage, which belong to one search version. The experiments stay and, with
+     * {@code keepsRuns}, so do the {@link InheritedRuns}.
+     */
+    void discardHistory(boolean keepsRuns) {
+        int keptCount =
+                keepsRuns ? InheritedRuns.countGuardedRuns(streamRunItems().map(CampaignData::decodeInheritedRun)) : 0;
+        List<HistoryItem> keptItems = streamRunItems().limit(keptCount).toList();
         history.clearItems();
+        keptItems.forEach(item -> history.addItem(item.toByteString(), NO_TASK_ID));
         stagedPages.clearItems();
         getSection(ExportSection.EXPORT_SECTION_LINEAGE_DELTAS).clearItems();
     }
@@ -176,20 +186,37 @@ final class CampaignData {
     }
 
     private Stream<TaskResultMessage> streamRuns() {
-        return history.streamItems()
-                .map(item ->
-                        SolverCodec.parseMessage(HistoryItem.parser(), item).getResult())
-                .filter(TaskResultMessage::hasRan);
+        return streamHistory().map(HistoryItem::getResult).filter(TaskResultMessage::hasRan);
     }
 
-    /** Starts the replay of the history, whose first item sets the budget. */
+    /** Streams the inherited runs and then those of the history's own version, all as inherited ones. */
+    private Stream<HistoryItem> streamRunItems() {
+        return streamHistory()
+                .map(item -> item.hasResult()
+                        ? item.toBuilder().setInheritedResult(item.getResult()).build()
+                        : item)
+                .filter(item -> item.getInheritedResult().hasRan());
+    }
+
+    private Stream<HistoryItem> streamHistory() {
+        return history.streamItems().map(item -> SolverCodec.parseMessage(HistoryItem.parser(), item));
+    }
+
+    private static TaskResult.Ran decodeInheritedRun(HistoryItem item) {
+        return (TaskResult.Ran) ResultPayloads.decodeResult(item.getInheritedResult(), item.getIsCompressed());
+    }
+
+    /** Starts the replay of the history, whose first item after the inherited runs sets the budget. */
     HistoryReplay startReplay(int inheritedCount) {
+        Stream<TaskResult.Ran> inheritedRuns =
+                streamHistory().takeWhile(HistoryItem::hasInheritedResult).map(CampaignData::decodeInheritedRun);
         return new HistoryReplay(
-                createSearch(inheritedCount), history.streamItems().iterator());
+                createSearch(inheritedCount, inheritedRuns),
+                history.streamItems().iterator());
     }
 
     /** Returns a search without a budget that has inherited the first {@code inheritedCount} experiments. */
-    Search createSearch(int inheritedCount) {
+    Search createSearch(int inheritedCount, Stream<TaskResult.Ran> inheritedRuns) {
         CampaignDefinition parsed = readDefinition();
         Stream<CountedExperiment> inherited = getSection(ExportSection.EXPORT_SECTION_EXPERIMENTS)
                 .streamItems()
@@ -200,6 +227,7 @@ final class CampaignData {
                 SolverCodec.decodeOptions(parsed.getSearchOptions()),
                 0,
                 inherited,
+                inheritedRuns,
                 parsed.getTarget().getIsSelfContained());
     }
 

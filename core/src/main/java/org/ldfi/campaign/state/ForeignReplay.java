@@ -9,11 +9,12 @@ import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.VerdictProposal;
 import org.ldfi.solver.Search;
+import org.ldfi.solver.SearchVersion;
 import org.ldfi.solver.proto.TaskResultMessage;
 
 /**
- * Applies the entries of another search version to a running campaign. Their solver jobs and observations mean nothing
- * here, so {@code search} only counts their experiments, and the history holds only their judgements.
+ * Applies the entries of another search version to a running campaign. Their solver jobs mean nothing here, so
+ * {@code search} only counts their experiments. The history keeps the observations only if the next search can read them.
  */
 record ForeignReplay(
         CampaignRecord.Builder record,
@@ -35,9 +36,13 @@ record ForeignReplay(
         if (countedTaskIds.get((int) result.getTaskId())) {
             return Disposition.DISPOSITION_DUPLICATE;
         }
-        TaskResultMessage.Builder stored = result.toBuilder();
-        stored.getRanBuilder().clearObservation();
-        data.addResult(stored.build(), false);
+        if (SearchVersion.hasCurrentEvidence(step.searchVersion())) {
+            data.addResult(result, report.getIsCompressed());
+        } else {
+            TaskResultMessage.Builder stored = result.toBuilder();
+            stored.getRanBuilder().clearObservation();
+            data.addResult(stored.build(), false);
+        }
         countedTaskIds.set((int) result.getTaskId());
         failedAttempts.removeTask(result.getTaskId());
         record.setLastResultIndex(step.index());

@@ -35,7 +35,7 @@ final class HistoryReplay {
                 search.setWorkerShare(item.getWorkerShare());
             } else if (item.hasDelayedTaskId()) {
                 search.markDelayed(item.getDelayedTaskId());
-            } else {
+            } else if (item.hasMaxExperiments()) {
                 search.setMaxExperiments(CampaignData.toLimit(item.getMaxExperiments()));
             }
         }

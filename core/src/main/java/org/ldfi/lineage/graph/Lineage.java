@@ -92,6 +92,9 @@ public final class Lineage {
         for (Fragment fragment : delta.getFragmentsList()) {
             graphs.computeIfAbsent(fragment.getGraphKey(), this::createGraph).addFragment(fragment);
         }
+        if (delta.getFragmentsCount() > 0) {
+            linkAlternatives();
+        }
         if (!sharedRules.isActive()) {
             delta.getFragmentsList()
                     .forEach(fragment -> graphs.get(fragment.getGraphKey()).finishRevision());
@@ -100,6 +103,17 @@ public final class Lineage {
         }
         incompleteRuns.addAll(delta.getIncompleteRunsList());
         probedKeys.addAll(delta.getProbedKeysList());
+    }
+
+    /** What one graph links may let another copy a state, and so link more. */
+    private void linkAlternatives() {
+        boolean hasLinked = sharedRules.isActive();
+        while (hasLinked) {
+            hasLinked = false;
+            for (LineageGraph graph : graphs.values()) {
+                hasLinked |= graph.linkAlternatives();
+            }
+        }
     }
 
     private LineageGraph createGraph(long graphKey) {

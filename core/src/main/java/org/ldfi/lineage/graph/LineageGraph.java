@@ -8,6 +8,8 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -54,6 +56,13 @@ public final class LineageGraph {
     private final AttemptMeasures measures = new AttemptMeasures();
     private final RuleSharing sharing;
     private final Rule root;
+
+    /**
+     * Triples, as in a fragment, whose source or rule is not in the graph yet. After an upgrade one delta holds the runs of
+     * many rounds, and the later ones continue from copies.
+     */
+    private LongList unlinkedAlternatives = new LongArrayList();
+
     private @Nullable String contractViolation;
     private int assignedMeasureCount;
     private boolean opaqueRuleSeen;
@@ -197,31 +206,56 @@ public final class LineageGraph {
         for (ActionMessage action : fragment.getActionsList()) {
             actions.putIfAbsent(action.getKey(), ActionCodec.decodeAction(action));
         }
+        for (int index = 0; index < fragment.getAlternativesCount(); index += 3) {
+            addAlternative(
+                    fragment.getAlternatives(index),
+                    fragment.getAlternatives(index + 1),
+                    fragment.getAlternatives(index + 2));
+        }
+    }
+
+    /** Copies the shared alternatives, adds the {@link #unlinkedAlternatives} that continue from them, and returns whether any did. */
+    boolean linkAlternatives() {
+        long[] triples = unlinkedAlternatives.toLongArray();
+        if (triples.length > 0) {
+            sharing.copyAlternatives();
+            unlinkedAlternatives = new LongArrayList();
+        }
+        for (int index = 0; index < triples.length; index += 3) {
+            addAlternative(triples[index], triples[index + 1], triples[index + 2]);
+        }
+        return unlinkedAlternatives.size() < triples.length;
+    }
+
+    private void addAlternative(long sourceKey, long guard, long actionKey) {
         // After a violation, the rest may continue from a state that differs from its copy.
-        for (int index = 0; contractViolation == null && index < fragment.getAlternativesCount(); index += 3) {
-            long sourceKey = fragment.getAlternatives(index);
-            long guard = fragment.getAlternatives(index + 1);
-            long key = Keys.getStateKey(sourceKey, guard);
-            long actionKey = fragment.getAlternatives(index + 2);
-            Action action = actions.get(actionKey);
-            if (states.containsKey(key)) {
-                // The coordinator compares observed states, and does not know the copies.
-                if (actionKeysByState.get(key) != actionKey) {
-                    recordViolation(
-                            sharing.describeViolation(states.get(key).rule, "did not behave as other runs predict"));
-                }
-            } else if (action instanceof Action.Prefix prefix) {
-                actionKeysByState.put(key, actionKey);
-                State state = createState(key, rulesByKey.get(prefix.ruleKey()), prefix.stage());
-                prefixesByStateKey.merge(
-                        prefix.stateKey(),
-                        new KnownPrefix(state, prefix.horizonMs()),
-                        (known, added) -> added.horizonMs() > known.horizonMs() ? added : known);
-            } else {
-                State source = states.get(sourceKey);
-                Rule rule = source == null ? rulesByKey.get(key) : source.rule;
-                recordViolation(sharing.addObservedState(addState(rule, source, guard, action, actionKey), guard));
+        if (contractViolation != null) {
+            return;
+        }
+        long key = Keys.getStateKey(sourceKey, guard);
+        if (states.containsKey(key)) {
+            // The coordinator compares observed states, and does not know the copies.
+            if (actionKeysByState.get(key) != actionKey) {
+                recordViolation(
+                        sharing.describeViolation(states.get(key).rule, "did not behave as other runs predict"));
             }
+            return;
+        }
+        Action action = actions.get(actionKey);
+        State source = states.get(sourceKey);
+        Rule rule = source != null
+                ? source.rule
+                : rulesByKey.get(action instanceof Action.Prefix prefix ? prefix.ruleKey() : key);
+        if (rule == null) {
+            unlinkedAlternatives.addAll(LongList.of(sourceKey, guard, actionKey));
+        } else if (action instanceof Action.Prefix prefix) {
+            actionKeysByState.put(key, actionKey);
+            prefixesByStateKey.merge(
+                    prefix.stateKey(),
+                    new KnownPrefix(createState(key, rule, prefix.stage()), prefix.horizonMs()),
+                    (known, added) -> added.horizonMs() > known.horizonMs() ? added : known);
+        } else {
+            recordViolation(sharing.addObservedState(addState(rule, source, guard, action, actionKey), guard));
         }
     }
 

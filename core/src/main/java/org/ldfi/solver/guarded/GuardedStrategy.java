@@ -104,6 +104,9 @@ public final class GuardedStrategy implements Strategy {
     @Override
     public void start() {
         firstRuns.requestFirstRound(runs);
+        if (store.hasUnpublishedResult()) {
+            startRoundIfIdle();
+        }
     }
 
     @Override
@@ -113,6 +116,8 @@ public final class GuardedStrategy implements Strategy {
             return;
         }
         planner.recordExperiment(elapsedMs);
+        // The ids of inherited probes are in use.
+        probeCount = Math.max(probeCount, experiment.probeId());
         try {
             if (!store.addResult(experiment, context.getCountedIndex(experiment), judgement, observation)) {
                 stopSearch(new Handover.PlainEvidence());
@@ -461,7 +466,7 @@ public final class GuardedStrategy implements Strategy {
         backgroundRuns.putAll(runs.releaseStragglers());
         boolean needsRuns = witnesses.getCount() > 0 && determinedSize < gatheredSize;
         if (needsRuns && runs.getAwaitedCount() == 0 && !store.hasUnpublishedResult()) {
-            if (backgroundRuns.isEmpty()) {
+            if (backgroundRuns.isEmpty() && !context.allowInheritedRunsAgain()) {
                 fallBack("a fault set that has run cannot be derived from its own evidence");
                 return;
             }
