@@ -57,7 +57,7 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
         for (int count = random.nextInt(5); count > 0; count--) {
             kinds.remove(random.nextInt(kinds.size()));
         }
-        // Only a campaign with no crash in mid-run uses the bounds, whose races need testing too.
+        // Without mid-run crashes there are fewer points, so more cases have three faults.
         kinds.removeIf(kind -> seed % 3 == 0 && kind.isMidRunCrash());
         int maxFaults = countOracleRuns(mesh, kinds, 1) > MAX_POINTS_FOR_THREE_EXTENDED_FAULTS ? 2 : 3;
         return generateCase(seed, random, mesh, maxFaults, kinds);
@@ -127,7 +127,7 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
         };
         Mesh mesh = Version2MeshGenerator.addFeatures(seed, base);
         List<FaultKind> offered = new ArrayList<>(mesh.getOfferedKinds().kinds());
-        // Only a campaign with no crash in mid-run uses the family search.
+        // Only a campaign with no crash in mid-run reports products.
         offered.removeIf(kind -> seed % 3 != 0 && kind.isMidRunCrash());
         List<FaultKind> kinds = random.ints(random.nextInt(2, 12), 0, offered.size())
                 .mapToObj(offered::get)

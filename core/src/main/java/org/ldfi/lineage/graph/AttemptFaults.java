@@ -1,6 +1,7 @@
 package org.ldfi.lineage.graph;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -55,6 +56,15 @@ public record AttemptFaults(int[] variables, int[] effects, int givenEffects) {
             }
         }
         return effects;
+    }
+
+    /** Returns these faults and {@code variable}, which has {@code effect}. */
+    public AttemptFaults withVariable(int variable, int effect) {
+        int[] newVariables = Arrays.copyOf(variables, variables.length + 1);
+        int[] newEffects = Arrays.copyOf(effects, effects.length + 1);
+        newVariables[variables.length] = variable;
+        newEffects[effects.length] = effect;
+        return new AttemptFaults(newVariables, newEffects, givenEffects);
     }
 
     /** Returns those of the {@link #variables} that have one of the effects in {@code mask}. */

@@ -63,6 +63,7 @@ final class FamilySolver implements FamilySearch.Listener {
         }
         List<FamilyMessage> remaining = search.searchFamilies(
                 job.hasSubproblem() ? job.getSubproblem().getFamiliesList() : search.listRoots(job.getSize()),
+                job.getSize(),
                 known,
                 job.getWorkLimit() / WORK_LIMIT_DIVISOR,
                 listener);

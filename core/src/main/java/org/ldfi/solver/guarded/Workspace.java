@@ -132,7 +132,7 @@ final class Workspace {
 
     /** Returns whether the family search covers the sets of {@code size} faults. */
     boolean supportsFamilies(int size) {
-        return Program.isSupported(graph, options.filter(), size);
+        return Program.isSupported(graph, size);
     }
 
     /** Runs a search with the bounds. Returns false if it has passed {@code job}'s trial, so that the family search should replace it. */

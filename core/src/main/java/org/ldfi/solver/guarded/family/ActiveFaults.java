@@ -21,16 +21,29 @@ final class ActiveFaults {
 
     static final byte CERTAIN = 2;
 
+    /** The effect of an instance's variable on its attempts, beside those of {@link AttemptFaults}. */
+    static final int CRASHES_IN_MID_RUN = 32;
+
     private static final int FIELD_COUNT = 3;
     private static final int FIELD_WIDTH = Long.SIZE / FIELD_COUNT;
     private static final long FIELD_MASK = (1L << FIELD_WIDTH) - 1;
 
-    /** A code packs the state of a variable, its bit plus one, and the count of its pool. */
+    /** A code packs the state of a variable, its bit plus one, and the count of its pool. That of an instance also has the {@link #crashCode}. */
     private static final int STATE_MASK = 3;
 
     private static final int BIT_SHIFT = 2;
     private static final int BIT_MASK = 127;
     private static final int COUNT_SHIFT = 9;
+    private static final int HAS_POINTS = 1 << 12;
+    private static final int HAS_TIED_POINTS = 1 << 13;
+
+    /** The largest {@linkplain LossCounts loss count} of a run, as in a label. It is 0 if the instances are too many to count. */
+    int maxLossBits;
+
+    /** What the attempts of a crashing instance depend on, besides their faults. */
+    private int crashCode;
+
+    private final CrashPoints crashPoints;
 
     private final SharedFaults faults;
     private final int[] codesByVariable;
@@ -43,19 +56,22 @@ final class ActiveFaults {
 
     ActiveFaults(Program program) {
         faults = program.sharedFaults;
+        crashPoints = program.crashPoints;
         codesByVariable = new int[faults.variableCount];
         nextCodesByVariable = new int[faults.variableCount];
         hashesByNode = new long[program.nodeCount];
     }
 
-    /** Replaces the active faults with those of {@code pools}. The cost is that of the faults whose code changes. */
-    void selectPools(List<Family.Factor> pools) {
+    /** Replaces the active faults with those of {@code pools}, and the instances of the points in {@code regions}. The cost is that of the faults whose code changes. */
+    void selectPools(List<Family.Factor> pools, List<Family.Factor> regions) {
         int previousCount = names.size();
+        selectInstances(pools, regions);
         Arrays.fill(countsByField, 0);
         for (Family.Factor pool : pools) {
             int field = pool.isFixed() ? -1 : allocateField(pool);
+            int instanceCode = faults.holdsInstances(pool.faults()) ? crashCode : 0;
             for (int name : pool.faults().names) {
-                int code = pool.isFixed() ? CERTAIN : POSSIBLE;
+                int code = pool.isFixed() ? CERTAIN : POSSIBLE | instanceCode;
                 if (field >= 0) {
                     code |= (field * FIELD_WIDTH + ~name % FIELD_WIDTH + 1) << BIT_SHIFT | pool.count() << COUNT_SHIFT;
                 }
@@ -70,6 +86,46 @@ final class ActiveFaults {
         for (int index = 0; index < names.size(); index++) {
             nextCodesByVariable[faults.getVariable(names.getInt(index))] = ABSENT;
         }
+    }
+
+    private void selectInstances(List<Family.Factor> pools, List<Family.Factor> regions) {
+        int start = names.size();
+        int pointCount = 0;
+        for (Family.Factor region : regions) {
+            if (crashPoints.holdsPoints(region.faults())) {
+                pointCount += region.count();
+                int name = faults.getInstanceName(crashPoints.findInstance(region.faults()));
+                if (names.lastIndexOf(name) < start) {
+                    names.add(name);
+                }
+            }
+        }
+        int instanceCount = names.size() - start;
+        crashCode = pointCount > instanceCount ? HAS_TIED_POINTS : 0;
+        for (Family.Factor pool : pools) {
+            instanceCount += faults.holdsInstances(pool.faults()) ? pool.count() : 0;
+        }
+        maxLossBits = instanceCount * RunGraph.LOSS_UNIT > RunGraph.LOSS_MASK ? 0 : instanceCount * RunGraph.LOSS_UNIT;
+        crashCode |= maxLossBits;
+        for (int index = start; index < names.size(); index++) {
+            nextCodesByVariable[faults.getVariable(names.getInt(index))] = POSSIBLE | HAS_POINTS | crashCode;
+        }
+    }
+
+    int getCrashCode() {
+        return crashCode;
+    }
+
+    /** Returns whether the sets have several points of one instance. */
+    boolean hasTiedPoints() {
+        return (crashCode & HAS_TIED_POINTS) != 0;
+    }
+
+    /** Returns the {@link Frame#crashMode} of an attempt whose instance may crash. */
+    int getCrashMode(Node attempt) {
+        return (codesByVariable[attempt.instanceVariable()] & HAS_POINTS) == 0
+                ? CrashEvaluator.POOLED
+                : attempt.instanceVariable();
     }
 
     /** Returns -1 if no field is free. A pool and its parts mostly get one field, so that they share their tables. */
@@ -125,10 +181,15 @@ final class ActiveFaults {
         return hashesByNode[node.id()];
     }
 
+    /** An instance with points has its own counter, so its attempts share no table with those of another. */
+    private static long hashState(int variable, int code) {
+        return HashCommon.murmurHash3((code & HAS_POINTS) == 0 ? code : ((long) variable << Integer.SIZE) + code);
+    }
+
     private void updateCode(int name) {
         int variable = faults.getVariable(name);
-        long change = HashCommon.murmurHash3((long) nextCodesByVariable[variable])
-                - HashCommon.murmurHash3((long) codesByVariable[variable]);
+        long change =
+                hashState(variable, nextCodesByVariable[variable]) - hashState(variable, codesByVariable[variable]);
         if (change != 0) {
             codesByVariable[variable] = nextCodesByVariable[variable];
             SharedFaults.Footprint footprint = faults.getFootprint(name);

@@ -83,7 +83,7 @@ final class Analyzer {
         List<Family.Factor> pools = new ArrayList<>();
         List<Family.Factor> paths = new ArrayList<>();
         factors.forEach(factor -> (factor.isPool() ? pools : paths).add(factor));
-        evaluator.sharedFaults.selectPools(pools);
+        evaluator.sharedFaults.selectPools(pools, paths);
         evaluator.selectClasses(classes);
         evaluator.countsMissedFaults = countsMissedFaults;
         return new Regions(paths);

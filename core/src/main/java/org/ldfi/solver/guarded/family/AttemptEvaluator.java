@@ -57,6 +57,9 @@ final class AttemptEvaluator {
         AttemptFaults faults = frame.node.faults();
         int possible = evaluator.sharedFaults.getEffects(faults, ActiveFaults.POSSIBLE, 0);
         int certain = possible == 0 ? 0 : evaluator.sharedFaults.getEffects(faults, ActiveFaults.CERTAIN, 0);
+        if ((possible & ActiveFaults.CRASHES_IN_MID_RUN) != 0) {
+            frame.crashMode = evaluator.sharedFaults.getCrashMode(frame.node);
+        }
         int conditionalIndex = 1 + shape.additionCount;
         int additions = appendAdditions(frame, START, 1, conditionalIndex);
         if (conditionalIndex == shape.children.length || (possible & SERVICE_WIDE) == 0) {
@@ -101,7 +104,7 @@ final class AttemptEvaluator {
         int timeoutMs = frame.node.shape().timeoutMs;
         if ((possible & REQUEST_LOST) != 0) {
             setMissedFaults(frame, trie -> trie);
-            addLeaf(frame, requireFault(frame, additions, REQUEST_LOST), ResultTable.TIMEOUT, timeoutMs, 0, 0);
+            addLeaf(frame, frame.requireFault(additions, REQUEST_LOST), ResultTable.TIMEOUT, timeoutMs, 0, 0);
         }
         if ((certain & REQUEST_LOST) != 0) {
             return;
@@ -118,12 +121,32 @@ final class AttemptEvaluator {
                     RunGraph.withFault(0, FaultTrie.REQUEST, requestRegion));
         }
         if ((possible & REFUSED) != 0) {
-            addAnswers(frame, requireFault(frame, additions, REFUSED), ResultTable.UNAVAILABLE, NO_REGION);
+            addAnswers(frame, frame.requireFault(additions, REFUSED), ResultTable.UNAVAILABLE, NO_REGION);
         }
-        if ((certain & REFUSED) == 0 && (possible & ERROR_RESPONSE) != 0) {
-            addAnswers(frame, requireFault(frame, additions, ERROR_RESPONSE), ResultTable.ERROR, NO_REGION);
+        if ((certain & REFUSED) != 0) {
+            return;
         }
-        if ((certain & (REFUSED | ERROR_RESPONSE)) != 0) {
+        int accepted = frame.crashMode == CrashEvaluator.ALIVE ? additions : testArrival(frame, additions);
+        if (accepted != MemoTable.ABSENT) {
+            addAcceptedRuns(frame, accepted, certain, possible);
+        }
+    }
+
+    /** Adds the runs in which the instance has crashed in mid-run when the request arrives. Returns the left operand of the others, if there are any. */
+    private int testArrival(Frame frame, int additions) {
+        int refused = evaluator.crashes.testArrival(frame, additions, true);
+        if (refused != MemoTable.ABSENT) {
+            addAnswers(frame, refused, ResultTable.UNAVAILABLE, NO_REGION);
+        }
+        return evaluator.crashes.testArrival(frame, additions, false);
+    }
+
+    /** Adds the runs in which the request arrives at an instance that is up. */
+    private void addAcceptedRuns(Frame frame, int additions, int certain, int possible) {
+        if ((possible & ERROR_RESPONSE) != 0) {
+            addAnswers(frame, frame.requireFault(additions, ERROR_RESPONSE), ResultTable.ERROR, NO_REGION);
+        }
+        if ((certain & ERROR_RESPONSE) != 0) {
             return;
         }
         int errorRegion = findRegion(frame, FaultTrie.ERROR);
@@ -133,18 +156,6 @@ final class AttemptEvaluator {
         if (allowsOnly(frame, FaultTrie.RESPONSE)) {
             addHandlerRuns(frame, additions, (certain & RESPONSE_DELAYED) == 0, (possible & RESPONSE_DELAYED) != 0);
         }
-    }
-
-    /** Returns a slot with the runs of {@code additions} that needs the shared fault with {@code effect}, if only one can have it. */
-    private int requireFault(Frame frame, int additions, int effect) {
-        long fault = evaluator.sharedFaults.findNeededFault(frame.node.faults(), effect);
-        if (fault == 0) {
-            return additions;
-        }
-        int slot = graph.createSlot(0);
-        graph.addOperation(slot, RunGraph.SEQUENCE, Shape.NO_ID, additions, START, 0, 0, 0, 0);
-        graph.setNeededFaults(slot, fault);
-        return slot;
     }
 
     /** Adds the runs in which the instance answers with {@code result} and runs no handler, through a path fault if there is an {@code errorRegion}. */
@@ -196,6 +207,11 @@ final class AttemptEvaluator {
         int responseRegion = findRegion(frame, FaultTrie.RESPONSE);
         for (int index = 0; index < graph.getSlotCount(table); index++) {
             int slot = graph.getSlot(table, index);
+            if (frame.crashMode != CrashEvaluator.ALIVE
+                    && graph.getResult(slot) != Derivation.UNKNOWN
+                    && !evaluator.crashes.addLostRuns(frame, additions, slot)) {
+                continue;
+            }
             if (mayDeliver && mayBeUndelayed) {
                 addTimedRuns(frame, additions, slot, NO_REGION, 0);
             }

@@ -24,6 +24,7 @@ final class Evaluator {
     final Program program;
     final RunGraph graph;
     final ActiveFaults sharedFaults;
+    final CrashEvaluator crashes;
 
     /** Whether the full usage also covers the sets with a fault that their run does not reach. It needs one fault in each region. */
     boolean countsMissedFaults;
@@ -55,6 +56,7 @@ final class Evaluator {
         this.program = program;
         this.graph = graph;
         sharedFaults = new ActiveFaults(program);
+        crashes = new CrashEvaluator(this);
         rules = new RuleEvaluator(this);
         races = new RaceEvaluator(this);
         attempts = new AttemptEvaluator(this);
@@ -121,6 +123,10 @@ final class Evaluator {
         Frame frame = parent.getInner();
         WindowRanges windows = frame.windows;
         long key = hashInputs(node, parent.regions, tries, capacity) + windows.stateHash;
+        int crashMode = node.shape().kind == Shape.Kind.RPC ? CrashEvaluator.ALIVE : parent.crashMode;
+        if (crashMode != CrashEvaluator.ALIVE) {
+            key += crashes.hashMode(crashMode, parent.regions, tries, capacity);
+        }
         int table = graph.memo.get(key);
         if (table != MemoTable.ABSENT && graph.getLastTestMs(table) <= windows.stableUntilMs) {
             windows.setStableRanges(graph.getLastTestMs(table));
@@ -132,6 +138,7 @@ final class Evaluator {
         if (table == MemoTable.ABSENT) {
             windows.setStableRanges(-1);
             frame.startTable(node, parent.regions, tries, capacity);
+            frame.crashMode = crashMode;
             table = evaluateSpan(frame);
             if (frame.lastTestMs <= windows.stableUntilMs) {
                 graph.memo.put(key, table);
@@ -143,6 +150,9 @@ final class Evaluator {
     }
 
     private int evaluateSpan(Frame frame) {
+        if (frame.crashMode != CrashEvaluator.ALIVE && frame.node.shape().isStep() && !crashes.evaluateStep(frame)) {
+            return frame.finishTable(program);
+        }
         switch (frame.node.shape().kind) {
             case RULE -> rules.evaluateRule(frame);
             case RACE -> races.evaluateRace(frame);

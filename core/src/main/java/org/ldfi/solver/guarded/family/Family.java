@@ -40,6 +40,10 @@ record Family(
         return classes.isEmpty() || factors.stream().anyMatch(factor -> factor.faults.size < factor.count);
     }
 
+    int countFaults() {
+        return factors.stream().mapToInt(Factor::count).sum();
+    }
+
     boolean isSingleSet() {
         return factors.stream().allMatch(Factor::isFixed);
     }

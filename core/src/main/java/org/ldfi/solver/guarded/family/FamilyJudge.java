@@ -48,9 +48,12 @@ final class FamilyJudge {
         return cause == null ? new Decision.VariousCauses(failing, outcome) : new Decision.Failure(cause);
     }
 
-    /** Returns whether the shared faults are fixed, and each region supplies one fault. */
-    private static boolean isProduct(Family family) {
-        return family.factors().stream().allMatch(factor -> factor.isPool() ? factor.isFixed() : factor.count() == 1);
+    /** Returns whether the shared faults are fixed, and each region supplies one fault. The cause of a mid-run crash needs its exact time. */
+    private boolean isProduct(Family family) {
+        return family.factors().stream()
+                .allMatch(factor -> factor.isPool()
+                        ? factor.isFixed()
+                        : factor.count() == 1 && !program.crashPoints.holdsPoints(factor.faults()));
     }
 
     /** Returns whether the slots with the full usage cover every set, because each set has its faults at known attempts. */

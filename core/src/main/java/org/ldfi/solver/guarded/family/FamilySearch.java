@@ -75,33 +75,38 @@ public final class FamilySearch {
         analyzer.evaluator.selectHypotheses(false, sought);
     }
 
-    /** Returns a family for each number of shared faults in sets of {@code size} faults. */
+    /** Returns a family for each number of shared faults, crashing instances and other path faults in sets of {@code size} faults. */
     public List<FamilyMessage> listRoots(int size) {
         Family all = new Family(
                 List.of(),
                 program.getAllClasses(),
-                Windows.createUnbounded(program.thresholds.size()),
+                Windows.createUnbounded(program.targetThresholdCount),
                 true,
                 -1,
                 false,
                 List.of(),
                 1);
         List<Family> roots = new ArrayList<>();
-        for (int sharedCount = size; sharedCount >= 0; sharedCount--) {
-            List<Factor> factors = new ArrayList<>(List.of(
-                    new Factor(program.sharedFaults.allFaults, sharedCount),
-                    new Factor(program.pathFaults.allFaults, size - sharedCount)));
-            factors.removeIf(factor -> factor.count() == 0);
-            roots.add(all.withFactors(factors));
+        for (int crashCount = size; crashCount >= 0; crashCount--) {
+            for (int instanceCount = Math.min(1, crashCount); instanceCount <= crashCount; instanceCount++) {
+                for (int sharedCount = size - crashCount; sharedCount >= 0; sharedCount--) {
+                    List<Factor> factors = new ArrayList<>(List.of(
+                            new Factor(program.sharedFaults.allInstances, instanceCount),
+                            new Factor(program.sharedFaults.allFaults, sharedCount),
+                            new Factor(program.pathFaults.allFaults, size - crashCount - sharedCount)));
+                    factors.removeIf(factor -> factor.count() == 0);
+                    roots.add(all.withFactors(factors));
+                }
+            }
         }
         return all.divideShare(roots).stream()
                 .map(root -> FamilyCodec.encodeFamily(root, program))
                 .toList();
     }
 
-    /** Searches {@code families}, the last one first, and returns those that are left once {@code workLimit} is spent. */
+    /** Searches {@code families} of sets with {@code size} faults, the last one first, and returns those that are left once {@code workLimit} is spent. */
     public List<FamilyMessage> searchFamilies(
-            List<FamilyMessage> families, KnownSets known, long workLimit, Listener listener) {
+            List<FamilyMessage> families, int size, KnownSets known, long workLimit, Listener listener) {
         Deque<Family> stack = new ArrayDeque<>();
         families.forEach(family -> stack.addLast(FamilyCodec.decodeFamily(family, program, known.products)));
         long startCount = meter.getCount();
@@ -111,7 +116,7 @@ public final class FamilySearch {
                 return List.of();
             }
             Family family = stack.removeLast();
-            stack.addAll(visitFamily(family, known, listener));
+            stack.addAll(visitFamily(family, size, known, listener));
             meter.addWork(WORK_PER_FAMILY
                     + family.conflicts().size()
                     + (graph.getAllocatedSize() - startSize) / INTS_PER_WORK_UNIT);
@@ -122,11 +127,15 @@ public final class FamilySearch {
     }
 
     /** Returns the parts of a family that are left to search. */
-    private List<Family> visitFamily(Family family, KnownSets known, Listener listener) {
-        if (family.isEmpty() || countMinCrashes(family) > program.sharedFaults.maxCrashes) {
+    private List<Family> visitFamily(Family family, int size, KnownSets known, Listener listener) {
+        if (family.isEmpty() || countMinCrashes(family, size) > program.sharedFaults.maxCrashes) {
             return List.of();
         } else if (!family.conflicts().isEmpty()) {
             return ConflictResolver.resolveConflicts(family);
+        }
+        List<Family> withPoints = CrashFamilies.replaceInstance(program, family, size, known);
+        if (withPoints != null) {
+            return withPoints;
         }
         FamilyVisit visit = new FamilyVisit(analyzer, known.divisions, family);
         List<Family> parts = visit.decideClasses();
@@ -135,17 +144,23 @@ public final class FamilySearch {
             List<Fault> faults = family.factors().stream()
                     .flatMap(factor -> listFaults(factor.faults()).stream())
                     .toList();
-            listener.deriveSet(new FaultSet(faults), visit.undecidedClasses);
+            FaultSet set = new FaultSet(faults);
+            // Two instances that can serve one path each have a point for its fault.
+            if (set.size() == size) {
+                listener.deriveSet(set, visit.undecidedClasses);
+            }
         }
         return parts;
     }
 
-    private int countMinCrashes(Family family) {
-        int count = 0;
+    private int countMinCrashes(Family family, int size) {
+        int count = size;
         for (Factor factor : family.factors()) {
-            count += factor.isPool()
-                    ? Math.max(0, factor.count() - program.sharedFaults.countOtherKinds(factor.faults()))
-                    : 0;
+            if (factor.isPool()) {
+                count -= Math.min(factor.count(), program.sharedFaults.countOtherKinds(factor.faults()));
+            } else if (!program.crashPoints.holdsPoints(factor.faults())) {
+                count -= factor.count();
+            }
         }
         return count;
     }
@@ -194,6 +209,9 @@ public final class FamilySearch {
     }
 
     private List<Fault> listFaults(FaultTrie faults) {
+        if (program.crashPoints.holdsPoints(faults)) {
+            return program.crashPoints.listFaults(faults);
+        }
         return faults.holdsSharedFaults()
                 ? Arrays.stream(faults.names)
                         .mapToObj(program.sharedFaults::getFault)

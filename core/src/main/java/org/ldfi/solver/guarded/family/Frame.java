@@ -8,7 +8,7 @@ import org.ldfi.solver.guarded.family.Program.Node;
 
 /** The inputs and the growing table of the span that the {@link Evaluator} is in. There is one frame for each depth, and it is reused. */
 final class Frame {
-    private static final int LABEL_BITS = RunGraph.USAGE_MASK | RunGraph.HYPOTHESIS_BIT;
+    static final int LABEL_BITS = RunGraph.USAGE_MASK | RunGraph.HYPOTHESIS_BIT | RunGraph.LOSS_MASK;
 
     final RunGraph graph;
 
@@ -26,6 +26,9 @@ final class Frame {
     final WindowRanges windows = new WindowRanges();
 
     int lastTestMs;
+
+    /** The variable of the instance that runs the children if it has a region of points, and otherwise a constant of {@link CrashEvaluator}. */
+    int crashMode = CrashEvaluator.ALIVE;
 
     /** If it is set, the faults of each region that the next {@link #addEnd} leaves unreached. */
     FaultTrie @Nullable [] missedFaults;
@@ -60,8 +63,22 @@ final class Frame {
         endCount = 0;
     }
 
-    /** Returns the usage and the hypothesis bit of runs that hold those of both slots, or -1 if no set has their faults. */
+    /** Returns the label, without a result, of the runs in which those of {@code right} follow those of {@code left}, or -1 if no set has their faults. */
     int combineLabels(int left, int right) {
+        return combineLabels(
+                left,
+                right,
+                (graph.getLabel(left) & RunGraph.LOSS_MASK) + (graph.getLabel(right) & RunGraph.LOSS_MASK));
+    }
+
+    int combineParallelLabels(int left, int right) {
+        return combineLabels(
+                left,
+                right,
+                Math.max(graph.getLabel(left) & RunGraph.LOSS_MASK, graph.getLabel(right) & RunGraph.LOSS_MASK));
+    }
+
+    private int combineLabels(int left, int right, int lossBits) {
         int leftBits = graph.getLabel(left) & LABEL_BITS;
         int rightBits = graph.getLabel(right) & LABEL_BITS;
         int usage = (leftBits & RunGraph.USAGE_MASK) + (rightBits & RunGraph.USAGE_MASK);
@@ -69,7 +86,21 @@ final class Frame {
         if (leftFaults != 0 && !sharedFaults.mayHaveFaults(leftFaults | graph.getNeededFaults(right))) {
             return -1;
         }
-        return regions.fitsCapacity(usage, capacity) ? usage | ((leftBits | rightBits) & RunGraph.HYPOTHESIS_BIT) : -1;
+        return regions.fitsCapacity(usage, capacity) && lossBits <= sharedFaults.maxLossBits
+                ? usage | lossBits | ((leftBits | rightBits) & RunGraph.HYPOTHESIS_BIT)
+                : -1;
+    }
+
+    /** Returns a slot with the runs of {@code additions} that needs the shared fault with {@code effect} on this attempt, if only one can have it. */
+    int requireFault(int additions, int effect) {
+        long fault = sharedFaults.findNeededFault(node.faults(), effect);
+        if (fault == 0) {
+            return additions;
+        }
+        int slot = graph.createSlot(0);
+        graph.addOperation(slot, RunGraph.SEQUENCE, Shape.NO_ID, additions, RunGraph.START, 0, 0, 0, 0);
+        graph.setNeededFaults(slot, fault);
+        return slot;
     }
 
     /**
@@ -94,7 +125,9 @@ final class Frame {
 
     /** Adds an operation to the slot of the table with {@code label}. The arguments are those of {@link RunGraph#addOperation}. */
     void addEnd(int label, int kind, int shapeId, int left, int right, int delayMs, int tailMs, int minMs, int maxMs) {
-        graph.addOperation(findEnd(label), kind, shapeId, left, right, delayMs, tailMs, minMs, maxMs);
+        boolean outlivesSpan = (label & RunGraph.LOSS_MASK) != 0 && RunGraph.toOperator(kind) != RunGraph.SEQUENCE;
+        int end = findEnd(outlivesSpan ? LossCounts.keepEarlyLosses(graph, label, right, minMs - delayMs) : label);
+        graph.addOperation(end, kind, shapeId, left, right, delayMs, tailMs, minMs, maxMs);
         FaultTrie[] missed = missedFaults;
         for (int chosen = 1; missed != null && chosen < 1 << regions.count; chosen++) {
             FaultTrie[] selected = new FaultTrie[regions.count];
@@ -168,7 +201,7 @@ final class Frame {
     private boolean isHitBySharedFault(int attempt) {
         int operation = graph.getFirstOperation(attempt);
         while (operation != RunGraph.START
-                && (graph.getRight(operation) != RunGraph.START || graph.getFaultBit(operation) != 0)) {
+                && (graph.getShapeId(operation) != Shape.NO_ID || graph.getFaultBit(operation) != 0)) {
             operation = graph.getNextOperation(operation);
         }
         return operation != RunGraph.START;

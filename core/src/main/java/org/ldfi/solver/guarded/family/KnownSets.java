@@ -13,7 +13,7 @@ import org.ldfi.model.Fault;
  * given incomplete evidence. Any number of threads may read an instance.
  */
 public final class KnownSets {
-    /** The sets with one fault of each of some disjoint factors. Each factor has only shared faults or only path faults. */
+    /** The sets with one fault of each of some disjoint factors. Each factor has only shared faults, only mid-run crashes, or only other path faults. */
     record Product(List<FaultTrie> factors, BitSet classes) {}
 
     /** Collects the sets, in any order and any factors. */
@@ -36,12 +36,15 @@ public final class KnownSets {
             }
         }
 
-        /** Groups faults by the classes that can reach them. Shared faults are a group of their own. */
+        /** Groups faults by the classes that can reach them. Shared faults are a group of their own, and so are mid-run crashes. */
         private List<Map.Entry<BitSet, FaultTrie>> groupFaults(List<Fault> faults) {
             List<FaultTrie> shared = new ArrayList<>();
             List<FaultTrie> paths = new ArrayList<>();
+            List<FaultTrie> points = new ArrayList<>();
             for (Fault fault : faults) {
-                if (fault.kind().isOnAttempt()) {
+                if (fault.kind().isMidRunCrash()) {
+                    points.add(program.crashPoints.toTrie(fault));
+                } else if (fault.kind().isOnAttempt()) {
                     paths.add(program.pathFaults.toTrie(fault));
                 } else {
                     shared.add(program.sharedFaults.toTrie(fault));
@@ -51,6 +54,7 @@ public final class KnownSets {
                     .groupByClasses(uniteTries(paths), program.getAllClasses())
                     .entrySet());
             groups.add(Map.entry(program.getAllClasses(), uniteTries(shared)));
+            groups.add(Map.entry(program.getAllClasses(), uniteTries(points)));
             groups.removeIf(group -> group.getValue().isEmpty());
             return groups;
         }
@@ -96,7 +100,11 @@ public final class KnownSets {
                     FaultTrie faults = factors.get(factor);
                     groupsByRest
                             .computeIfAbsent(
-                                    hash - Keys.combine(faults.hash, 0) + (faults.holdsSharedFaults() ? 1 : 0),
+                                    hash
+                                            - Keys.combine(faults.hash, 0)
+                                            + (faults.holdsSharedFaults()
+                                                    ? 1
+                                                    : program.crashPoints.holdsPoints(faults) ? 2 : 0),
                                     absent -> new ArrayList<>(1))
                             .add(new Member(index, factor));
                 }
@@ -141,11 +149,15 @@ public final class KnownSets {
 
     final Program program;
     final List<Product> products;
+    final List<Product> productsWithPoints;
     final DivisionMemo divisions = new DivisionMemo();
 
     private KnownSets(Program program, List<Product> products) {
         this.program = program;
         this.products = products;
+        productsWithPoints = products.stream()
+                .filter(product -> product.factors.stream().anyMatch(program.crashPoints::holdsPoints))
+                .toList();
     }
 
     public Program getProgram() {

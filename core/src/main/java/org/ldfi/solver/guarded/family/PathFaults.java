@@ -188,14 +188,24 @@ final class PathFaults {
 
     /** Returns an empty trie if the graph has no attempt with some name of the fault's path. */
     FaultTrie toTrie(Fault fault) {
-        IntArrayList path = new IntArrayList();
-        String enclosingCall = "";
-        for (String name : fault.subject().split("/", -1)) {
-            path.add(names.findId(new AttemptName(enclosingCall, name)));
-            enclosingCall = SpanNames.getCallName(name);
-        }
+        IntArrayList path = findNames(fault.subject());
         int bits = 1 << KINDS.indexOf(fault.kind());
         return path.contains(-1) ? FaultTrie.EMPTY : FaultTrie.ofPath(path, FaultTrie.ofBits(bits));
+    }
+
+    /** Returns the name of each attempt of {@code path}, or -1 for one that the graph does not have. */
+    IntArrayList findNames(String path) {
+        IntArrayList ids = new IntArrayList();
+        String enclosingCall = "";
+        for (String name : path.split("/", -1)) {
+            ids.add(names.findId(new AttemptName(enclosingCall, name)));
+            enclosingCall = SpanNames.getCallName(name);
+        }
+        return ids;
+    }
+
+    String getAttemptName(int name) {
+        return names.getValue(name).name();
     }
 
     List<Fault> listFaults(FaultTrie trie) {

@@ -23,9 +23,10 @@ public final class Program {
      * @param children one for each of {@link Shape#children}
      * @param rule the span's own rule, or else the first one below it
      * @param faults for an attempt, the shared faults that select it
+     * @param instanceVariable for an attempt whose instance can crash in mid-run, the variable of that instance, and otherwise -1
      */
     record Node(
-            int id, Shape shape, Node[] children, @Nullable Rule rule, AttemptFaults faults) {}
+            int id, Shape shape, Node[] children, @Nullable Rule rule, AttemptFaults faults, int instanceVariable) {}
 
     /** A name in a {@link FaultTrie}. With the enclosing call in it, the ids of one handler's attempts are in program order. */
     record AttemptName(String enclosingCall, String name) {}
@@ -37,6 +38,10 @@ public final class Program {
     final int nodeCount;
     final Shape[] shapes;
     final List<Threshold> thresholds;
+
+    /** The thresholds of the instances that can crash in mid-run follow this many of the target. */
+    final int targetThresholdCount;
+
     final ResultTable results;
     final int classCount;
 
@@ -46,6 +51,7 @@ public final class Program {
     final BitSet[] falseClasses;
     final SharedFaults sharedFaults;
     final PathFaults pathFaults;
+    final CrashPoints crashPoints;
 
     /** By counter, a bit set of the ids of the shapes that add to it or test it before the final tests. */
     final long[][] shapesByCounter;
@@ -62,6 +68,8 @@ public final class Program {
         nodeCount = compiler.nodes.size();
         shapes = compiler.shapes.toArray(Shape[]::new);
         thresholds = compiler.thresholds.getValues();
+        targetThresholdCount =
+                thresholds.size() - compiler.crashes.getInstances().size();
         thresholds.stream()
                 .filter(threshold -> threshold.atLeast() == 1 && !threshold.isFinal())
                 .forEach(threshold -> guardedCounters.set(threshold.counterIndex()));
@@ -77,7 +85,7 @@ public final class Program {
                     .forEach(trueClasses[attribute]::set);
             falseClasses[attribute] = ClassSets.subtract(getAllClasses(), trueClasses[attribute]);
         }
-        shapesByCounter = new long[graph.getCounters().size()][(shapes.length + Long.SIZE - 1) / Long.SIZE];
+        shapesByCounter = new long[compiler.crashes.countCounters()][(shapes.length + Long.SIZE - 1) / Long.SIZE];
         for (Shape shape : shapes) {
             BitSet.valueOf(shape.counters).stream()
                     .forEach(counter -> Bits.set(shapesByCounter[counter], shape.id, true));
@@ -86,14 +94,15 @@ public final class Program {
         for (int result = 0; result < isFailureByResult.length; result++) {
             isFailureByResult[result] = FailurePath.isFailure(results.getName(result));
         }
-        sharedFaults = new SharedFaults(graph, filter, maxCrashes, compiler.nodes);
+        sharedFaults = new SharedFaults(graph, filter, maxCrashes, compiler);
         pathFaults = new PathFaults(root.shape(), compiler.names, filter, trueClasses, getAllClasses());
+        crashPoints = new CrashPoints(compiler, filter, sharedFaults, pathFaults);
     }
 
-    /** Returns whether the family search covers the graph. It needs rules that do not read durations, and one trie node for each path. */
-    public static boolean isSupported(LineageGraph graph, FaultFilter filter, int maxFaults) {
+    /** Returns whether the family search covers the graph. It needs rules that do not read durations, no state that only a crash can show, and one trie node for each path. */
+    public static boolean isSupported(LineageGraph graph, int maxFaults) {
         return !graph.hasOpaqueRule()
-                && !filter.hasMidRunCrash()
+                && !graph.mayDependOnPrefixes()
                 && maxFaults <= Regions.MAX_FAULT_COUNT
                 && graph.getResults().size() < RunGraph.MAX_RESULT_COUNT
                 && graph.getRpcNames().getValues().stream().noneMatch(name -> name.contains("/"));

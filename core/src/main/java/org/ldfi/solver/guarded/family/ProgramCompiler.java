@@ -38,6 +38,7 @@ final class ProgramCompiler {
     final Interner<AttemptName> names = new Interner<>();
     final Interner<Threshold> thresholds = new Interner<>();
     final Interner<SpanKind.AttributeTest> attributes = new Interner<>();
+    final CrashCompiler crashes;
     final Node root;
 
     private final LineageGraph graph;
@@ -50,12 +51,14 @@ final class ProgramCompiler {
 
     ProgramCompiler(LineageGraph graph) {
         this.graph = graph;
-        root = compileRule(graph.getRoot(), ROOT_SPEC, "");
+        crashes = new CrashCompiler(this, graph);
+        root = compileRule(graph.getRoot(), ROOT_SPEC, Shape.NO_ID, "");
+        crashes.compileCrashes();
     }
 
     private Node compileChild(Child child, String enclosingCall) {
         if (child instanceof Child.Internal internal) {
-            return compileRule(internal.rule, child.spec, enclosingCall);
+            return compileRule(internal.rule, child.spec, internal.stepNameId, enclosingCall);
         } else if (child instanceof Child.Rpc rpc) {
             int name = names.internValue(new AttemptName(enclosingCall, child.spec.name()));
             Node handler = compileChild(rpc.handler, SpanNames.getCallName(child.spec.name()));
@@ -77,7 +80,11 @@ final class ProgramCompiler {
                             Keys.hashText(SpanNames.getServiceName(rpc.kind.instance())),
                             Keys.hashText(rpc.kind.endpoint())));
             hash = Keys.combine(Keys.combine(hash, shape.serviceDelayMs), rpc.faults.givenEffects());
-            return addNode(internShape(shape, hash), children, handler.rule(), rpc.faults);
+            int instanceVariable = crashes.registerInstance(rpc);
+            AttemptFaults faults = instanceVariable < 0
+                    ? rpc.faults
+                    : rpc.faults.withVariable(instanceVariable, ActiveFaults.CRASHES_IN_MID_RUN);
+            return addNode(internShape(shape, hash), children, handler.rule(), faults, instanceVariable);
         } else if (child instanceof Child.BulkheadTest test) {
             List<Node> children =
                     List.of(compileChild(test.arrival, enclosingCall), compileChild(test.arrivalTest, enclosingCall));
@@ -85,48 +92,65 @@ final class ProgramCompiler {
                     Shape.Kind.BULKHEAD_TEST,
                     child.spec,
                     children.stream().map(Node::shape).toArray(Shape[]::new));
-            return addNode(internShape(shape, 0), children, null, AttemptFaults.NONE);
+            return addNode(internShape(shape, 0), children, null);
         } else if (child instanceof Child.Deadline deadline) {
             Node operand = compileChild(deadline.operand, enclosingCall);
             Shape shape = new Shape(Shape.Kind.DEADLINE, child.spec, new Shape[] {operand.shape()});
             shape.timeoutMs = RunGraph.clampTime(deadline.timeoutMs);
-            return addNode(
-                    internShape(shape, deadline.timeoutMs), List.of(operand), operand.rule(), AttemptFaults.NONE);
+            return addNode(internShape(shape, deadline.timeoutMs), List.of(operand), operand.rule());
         }
-        return leavesByShape.computeIfAbsent(
-                compileLeaf(child), shape -> addNode(shape, List.of(), null, AttemptFaults.NONE));
+        return internLeaf(compileLeaf(child));
+    }
+
+    /** Compiles an addition or a test of a counter that the graph does not have. */
+    Node compileCounterLeaf(ChildSpec spec, int counterIndex) {
+        return internLeaf(
+                spec.kind() instanceof SpanKind.CounterTest test
+                        ? compileTest(spec, counterIndex, test.atLeast(), test.isFinal())
+                        : compileAddition(spec, counterIndex));
+    }
+
+    private Node internLeaf(Shape leaf) {
+        return leavesByShape.computeIfAbsent(leaf, shape -> addNode(shape, List.of(), null));
     }
 
     private Shape compileLeaf(Child child) {
-        Shape shape;
         if (child instanceof Child.CounterAdd add) {
-            shape = new Shape(Shape.Kind.COUNTER_ADD, child.spec, new Shape[0]);
-            shape.counterIndex = add.counter.index;
-            shape.counters = createBitSet(add.counter.index);
+            return compileAddition(child.spec, add.counter.index);
         } else if (child instanceof Child.CounterTest test) {
-            shape = new Shape(Shape.Kind.COUNTER_TEST, child.spec, new Shape[0]);
-            shape.counterIndex = test.counter.index;
-            if (test.atLeast > 0) {
-                shape.subject = thresholds.internValue(new Threshold(test.counter.index, test.atLeast, test.isFinal));
-                shape.thresholds = createBitSet(shape.subject);
-                shape.counters = test.isFinal ? shape.counters : createBitSet(test.counter.index);
-            }
-            return internShape(shape, Keys.combine(test.atLeast, test.isFinal ? 1 : 0));
+            return compileTest(child.spec, test.counter.index, test.atLeast, test.isFinal);
         } else if (child instanceof Child.LatencyTest test) {
             return internShape(new Shape(Shape.Kind.LATENCY_TEST, child.spec, new Shape[0]), test.atLeastMs);
-        } else {
-            shape = new Shape(Shape.Kind.ATTRIBUTE_TEST, child.spec, new Shape[0]);
-            shape.subject = attributes.internValue((SpanKind.AttributeTest) child.spec.kind());
-            shape.attributes = createBitSet(shape.subject);
         }
+        Shape shape = new Shape(Shape.Kind.ATTRIBUTE_TEST, child.spec, new Shape[0]);
+        shape.subject = attributes.internValue((SpanKind.AttributeTest) child.spec.kind());
+        shape.attributes = createBitSet(shape.subject);
         return internShape(shape, 0);
     }
 
-    private Node compileRule(Rule rule, ChildSpec spec, String enclosingCall) {
+    private Shape compileAddition(ChildSpec spec, int counterIndex) {
+        Shape shape = new Shape(Shape.Kind.COUNTER_ADD, spec, new Shape[0]);
+        shape.counterIndex = counterIndex;
+        shape.counters = createBitSet(counterIndex);
+        return internShape(shape, 0);
+    }
+
+    private Shape compileTest(ChildSpec spec, int counterIndex, int atLeast, boolean isFinal) {
+        Shape shape = new Shape(Shape.Kind.COUNTER_TEST, spec, new Shape[0]);
+        shape.counterIndex = counterIndex;
+        if (atLeast > 0) {
+            shape.subject = thresholds.internValue(new Threshold(counterIndex, atLeast, isFinal));
+            shape.thresholds = createBitSet(shape.subject);
+            shape.counters = isFinal ? shape.counters : createBitSet(counterIndex);
+        }
+        return internShape(shape, Keys.combine(atLeast, isFinal ? 1 : 0));
+    }
+
+    private Node compileRule(Rule rule, ChildSpec spec, int stepId, String enclosingCall) {
         RuleUse use = new RuleUse(rule, enclosingCall);
         Node node = nodesByRule.get(use);
         if (node == null) {
-            node = new RuleCompiler(enclosingCall).compileRule(rule, spec);
+            node = new RuleCompiler(enclosingCall).compileRule(rule, spec, stepId);
             nodesByRule.put(use, node);
         }
         return node;
@@ -143,7 +167,7 @@ final class ProgramCompiler {
             this.enclosingCall = enclosingCall;
         }
 
-        Node compileRule(Rule rule, ChildSpec spec) {
+        Node compileRule(Rule rule, ChildSpec spec, int stepId) {
             State first = rule.initialState;
             Shape.Race race = first != null && first.action instanceof Action.Race action
                     ? compileRace(first, action.kind())
@@ -155,8 +179,9 @@ final class ProgramCompiler {
                     childNodes.stream().map(Node::shape).toArray(Shape[]::new));
             shape.initialState = initialState;
             shape.race = race;
+            shape.subject = stepId;
             shape.entryRanges = rule.listEntryRanges();
-            return addNode(internShape(shape, hash), childNodes, rule, AttemptFaults.NONE);
+            return addNode(internShape(shape, hash), childNodes, rule);
         }
 
         private Shape.State compileState(State state) {
@@ -221,7 +246,7 @@ final class ProgramCompiler {
     }
 
     /** @param ownHash covers the fields of {@code shape} that its kind adds */
-    private Shape internShape(Shape shape, long ownHash) {
+    Shape internShape(Shape shape, long ownHash) {
         long hash = Keys.combine(Keys.combine(ownHash, shape.kind.ordinal()), Keys.hashText(shape.spec.name()));
         hash = Keys.combine(Keys.combine(hash, shape.subject), shape.counterIndex);
         for (Shape child : shape.children) {
@@ -234,11 +259,7 @@ final class ProgramCompiler {
         shape.hash = hash;
         shape.id = shapes.size();
         shapes.add(shape);
-        for (Shape child : shape.children) {
-            shape.attributes = uniteBitSets(shape.attributes, child.attributes);
-            shape.thresholds = uniteBitSets(shape.thresholds, child.thresholds);
-            shape.counters = uniteBitSets(shape.counters, child.counters);
-        }
+        inheritFromChildren(shape);
         shape.names = shape.kind == Shape.Kind.RPC
                 ? new int[] {shape.subject}
                 : Arrays.stream(shape.children)
@@ -252,8 +273,21 @@ final class ProgramCompiler {
         return shape;
     }
 
-    private Node addNode(Shape shape, List<Node> children, @Nullable Rule rule, AttemptFaults faults) {
-        Node node = new Node(nodes.size(), shape, children.toArray(Node[]::new), rule, faults);
+    static void inheritFromChildren(Shape shape) {
+        for (Shape child : shape.children) {
+            shape.attributes = uniteBitSets(shape.attributes, child.attributes);
+            shape.thresholds = uniteBitSets(shape.thresholds, child.thresholds);
+            shape.counters = uniteBitSets(shape.counters, child.counters);
+        }
+    }
+
+    private Node addNode(Shape shape, List<Node> children, @Nullable Rule rule) {
+        return addNode(shape, children, rule, AttemptFaults.NONE, -1);
+    }
+
+    private Node addNode(
+            Shape shape, List<Node> children, @Nullable Rule rule, AttemptFaults faults, int instanceVariable) {
+        Node node = new Node(nodes.size(), shape, children.toArray(Node[]::new), rule, faults, instanceVariable);
         nodes.add(node);
         return node;
     }
@@ -264,7 +298,7 @@ final class ProgramCompiler {
         return bits.toLongArray();
     }
 
-    private static long[] uniteBitSets(long[] left, long[] right) {
+    static long[] uniteBitSets(long[] left, long[] right) {
         if (left.length == 0 || right.length == 0 || left == right) {
             return left.length == 0 ? right : left;
         }

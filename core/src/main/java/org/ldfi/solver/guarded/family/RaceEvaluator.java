@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.function.ToIntFunction;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.Keys;
+import org.ldfi.lineage.graph.ResultTable;
 import org.ldfi.lineage.graph.State;
 import org.ldfi.solver.guarded.family.Program.Node;
 
@@ -50,6 +51,15 @@ final class RaceEvaluator {
                 }
                 if (countEarlySuccesses(combination, branch.offsetMs(), true) < race.minSuccess()) {
                     starting.add(combination);
+                    if (branch.offsetMs() > 0 && frame.crashMode != CrashEvaluator.ALIVE) {
+                        addEnd(
+                                frame,
+                                List.of(),
+                                combination.slot,
+                                ResultTable.CRASHED,
+                                branch.offsetMs(),
+                                branch.offsetMs());
+                    }
                 }
             }
             open = starting.isEmpty() ? starting : startBranch(frame, race, branch, starting);
@@ -114,7 +124,7 @@ final class RaceEvaluator {
         for (int index = 0; index < graph.getSlotCount(table); index++) {
             int right = graph.getSlot(table, index);
             for (Combination previous : starting) {
-                int label = frame.combineLabels(previous.slot, right);
+                int label = frame.combineParallelLabels(previous.slot, right);
                 if (label >= 0) {
                     started.add(addBranch(race, branch, child.shape(), previous, right, label));
                 }
@@ -139,7 +149,9 @@ final class RaceEvaluator {
             successes.add(new Success(race.successes().indexOf(result), offsetMs, minEndMs, maxEndMs));
         }
         boolean decidesFailure = previous.failureResult != Derivation.UNKNOWN
-                && (result == Derivation.UNKNOWN || branch.isFailureSource());
+                && (result == Derivation.UNKNOWN
+                        || result == ResultTable.CRASHED
+                        || (branch.isFailureSource() && previous.failureResult != ResultTable.CRASHED));
         return new Combination(slot, successes, decidesFailure ? result : previous.failureResult);
     }
 

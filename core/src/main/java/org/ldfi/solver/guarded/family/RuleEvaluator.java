@@ -27,6 +27,9 @@ final class RuleEvaluator {
 
     private static final long ANY_GUARD = Long.MAX_VALUE;
 
+    /** Stands for the guard of a stage with a child that a mid-run crash has stopped. */
+    private static final long STOPPED = Long.MIN_VALUE + 1;
+
     /** The children that the states from a rule's start have started, and the classes that can take those states. */
     private record History(List<Shape> started, BitSet classes) {}
 
@@ -107,6 +110,12 @@ final class RuleEvaluator {
             long guard = guards[first];
             if (findGuard(stageStart, guard) != first) {
                 continue;
+            }
+            if (frame.crashMode != CrashEvaluator.ALIVE && guard != NEVER_ENDS) {
+                appendStage(frame, prefixStart, stageStart, stageEnd, guard, shapeId, delayMs, CrashEvaluator.STOP);
+                if (guard == STOPPED) {
+                    continue;
+                }
             }
             History extended = history == null ? null : extendHistory(history, frame.node.shape(), state, guard);
             Shape.State successor = guard == NEVER_ENDS || guard == ANY_GUARD ? null : state.findSuccessor(guard);
@@ -251,6 +260,9 @@ final class RuleEvaluator {
                             frame.capacity - commonUsage,
                             Math.min(MAX_MS, minStartMs + offsetMs),
                             Math.min(MAX_MS, maxStartMs + offsetMs));
+            if (offsetMs > 0 && frame.crashMode != CrashEvaluator.ALIVE) {
+                table = evaluator.crashes.addStop(table);
+            }
             if (childCount == 1) {
                 for (int index = 0; index < graph.getSlotCount(table); index++) {
                     int slot = graph.getSlot(table, index);
@@ -277,9 +289,9 @@ final class RuleEvaluator {
             int right = graph.getSlot(table, index);
             for (int position = stageStart; position < stageEnd; position++) {
                 int left = slots[position];
-                int label = frame.combineLabels(left, right);
+                int label = frame.combineParallelLabels(left, right);
                 if (label >= 0) {
-                    long guard = isTooWide && guards[position] != NEVER_ENDS ? ANY_GUARD : guards[position];
+                    long guard = isTooWide && guards[position] > STOPPED ? ANY_GUARD : guards[position];
                     int slot = findSlot(stageEnd, addGuardTerm(guard, slotKey, graph.getResult(right)), label);
                     int minMs = Math.max(graph.getMinMs(left), Math.min(MAX_MS, offsetMs + graph.getMinMs(right)));
                     int maxMs = Math.max(graph.getMaxMs(left), Math.min(MAX_MS, offsetMs + graph.getMaxMs(right)));
@@ -296,6 +308,8 @@ final class RuleEvaluator {
     private long addGuardTerm(long guard, long slotKey, int result) {
         if (guard == NEVER_ENDS || result == Derivation.UNKNOWN) {
             return NEVER_ENDS;
+        } else if (guard == STOPPED || result == ResultTable.CRASHED) {
+            return STOPPED;
         }
         return guard == ANY_GUARD ? guard : guard + Keys.getGuardTerm(slotKey, resultKeys[result]);
     }

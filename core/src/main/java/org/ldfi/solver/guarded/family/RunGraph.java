@@ -10,7 +10,7 @@ import java.util.List;
  *
  * <ul>
  *   <li>A <em>slot</em> stands for some runs of a span, or of its first stages. They have one <em>label</em>: the result, whether they
- *       have reached a hypothesis, and their {@linkplain Regions usage}. The slot has the range of their durations.
+ *       have reached a hypothesis, their {@linkplain Regions usage} and their {@linkplain LossCounts loss count}. The slot has the range of their durations.
  *   <li>An <em>operation</em> composes the runs of two slots. A slot is the union of its operations.
  *   <li>A <em>table</em> lists the slots in which one span ends.
  * </ul>
@@ -19,13 +19,16 @@ import java.util.List;
  */
 final class RunGraph {
     static final int MAX_MS = (1 << 29) - 1;
-    static final int MAX_RESULT_COUNT = (1 << 15) - 1;
+    static final int MAX_RESULT_COUNT = (1 << 14) - 1;
 
     /** The slot of the empty run. It also ends a list of operations. */
     static final int START = 0;
 
-    static final int USAGE_MASK = (1 << 15) - 1;
-    static final int HYPOTHESIS_BIT = 1 << 15;
+    static final int USAGE_MASK = (1 << 14) - 1;
+    static final int HYPOTHESIS_BIT = 1 << 14;
+    static final int LOSS_UNIT = 1 << 15;
+    static final int LOSS_MASK = 3 * LOSS_UNIT;
+    private static final int RESULT_SHIFT = 17;
 
     /** The right operand starts when the left one has ended, after the delay. The tail follows. */
     static final int SEQUENCE = 0;
@@ -124,7 +127,7 @@ final class RunGraph {
     }
 
     static int createLabel(int result, int usageAndHypothesis) {
-        return (result + 1) << 16 | usageAndHypothesis;
+        return (result + 1) << RESULT_SHIFT | usageAndHypothesis;
     }
 
     /** Returns the number of ints that have ever been allocated, which measures the work. */
@@ -292,11 +295,15 @@ final class RunGraph {
     }
 
     int getResult(int slot) {
-        return (getLabel(slot) >> 16) - 1;
+        return (getLabel(slot) >> RESULT_SHIFT) - 1;
     }
 
     int getUsage(int slot) {
         return getLabel(slot) & USAGE_MASK;
+    }
+
+    int getLossCount(int slot) {
+        return (getLabel(slot) & LOSS_MASK) / LOSS_UNIT;
     }
 
     boolean reachesHypothesis(int slot) {
@@ -408,8 +415,12 @@ final class RunGraph {
         return memory[operation + NEXT];
     }
 
+    static int toOperator(int kind) {
+        return kind & 3;
+    }
+
     int getOperator(int operation) {
-        return memory[operation + KIND] & 3;
+        return toOperator(memory[operation + KIND]);
     }
 
     /** Returns the bit of the attempt's own fault that the operation reaches, or 0. */

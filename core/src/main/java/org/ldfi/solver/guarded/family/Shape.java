@@ -76,7 +76,7 @@ final class Shape {
     int id;
     long hash;
 
-    /** The name of an attempt in a {@link FaultTrie}, or the index of a counter, a threshold or an attribute test. */
+    /** The name of an attempt in a {@link FaultTrie}, the id of a step that {@code crash-before} can hit, or the index of a threshold or an attribute test. */
     int subject = NO_ID;
 
     int counterIndex = NO_ID;
@@ -116,6 +116,10 @@ final class Shape {
 
     boolean isLeaf() {
         return kind.ordinal() >= Kind.COUNTER_ADD.ordinal();
+    }
+
+    boolean isStep() {
+        return kind.ordinal() <= Kind.RACE.ordinal() && subject != NO_ID;
     }
 
     boolean hasName(int name) {

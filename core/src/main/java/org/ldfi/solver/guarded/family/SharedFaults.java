@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -20,6 +21,7 @@ import org.ldfi.lineage.graph.Keys;
 import org.ldfi.lineage.graph.LineageGraph;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultKind;
 import org.ldfi.solver.guarded.family.Program.Node;
 
 /**
@@ -33,6 +35,10 @@ final class SharedFaults {
     private record Entry(Fault fault, int variable, String group) {}
 
     final FaultTrie allFaults;
+
+    /** The instances that can crash in mid-run. Each has a name, as a fault does; see {@link CrashFamilies}. */
+    final FaultTrie allInstances;
+
     final int variableCount;
     final int maxCrashes;
 
@@ -52,8 +58,8 @@ final class SharedFaults {
 
     private final AtomicReferenceArray<Footprint> footprints;
 
-    SharedFaults(LineageGraph graph, FaultFilter filter, int maxCrashes, List<Node> nodes) {
-        this.nodes = nodes;
+    SharedFaults(LineageGraph graph, FaultFilter filter, int maxCrashes, ProgramCompiler compiler) {
+        nodes = compiler.nodes;
         this.maxCrashes = maxCrashes;
         variableCount = graph.getVariables().size();
         attemptIds = new IntArrayList[variableCount];
@@ -72,11 +78,11 @@ final class SharedFaults {
             if (graph.getVariables().get(variable) instanceof Fault fault
                     && isInScope.test(fault)
                     && !attemptIds[variable].isEmpty()) {
-                String subject = fault.subject();
-                String replica =
-                        subject.substring(SpanNames.getServiceName(subject).length());
-                entries.add(new Entry(fault, variable, fault.kind() + replica));
+                addEntry(fault, variable);
             }
+        }
+        for (CrashPoints.Instance instance : compiler.crashes.getInstances()) {
+            addEntry(new Fault(FaultKind.CRASH_DURING, instance.name()), instance.variable());
         }
         entries.sort(
                 Comparator.comparing(Entry::group).thenComparingInt(entry -> attemptIds[entry.variable].getInt(0)));
@@ -84,9 +90,18 @@ final class SharedFaults {
         int[] names = IntStream.range(-entries.size(), 0).toArray();
         FaultTrie[] leaves = new FaultTrie[names.length];
         Arrays.fill(leaves, FaultTrie.ofBits(FaultTrie.REQUEST));
-        allFaults = FaultTrie.create(0, names, leaves, names.length);
+        FaultTrie allNames = FaultTrie.create(0, names, leaves, names.length);
+        allInstances =
+                selectFaults(allNames, index -> getFault(names[index]).kind().isMidRunCrash());
+        allFaults = allNames.subtract(allInstances);
         Arrays.stream(names).forEach(name -> namesByFault.put(getFault(name), name));
         footprints = new AtomicReferenceArray<>(names.length);
+    }
+
+    private void addEntry(Fault fault, int variable) {
+        String subject = fault.subject();
+        String replica = subject.substring(SpanNames.getServiceName(subject).length());
+        entries.add(new Entry(fault, variable, fault.kind() + replica));
     }
 
     private void linkNode(Node node) {
@@ -111,6 +126,15 @@ final class SharedFaults {
     FaultTrie toTrie(Fault fault) {
         Integer name = namesByFault.get(fault);
         return name == null ? FaultTrie.EMPTY : FaultTrie.ofChild(name, FaultTrie.ofBits(FaultTrie.REQUEST));
+    }
+
+    /** Returns whether the factor {@code faults} is a pool of instances. */
+    boolean holdsInstances(FaultTrie faults) {
+        return faults.holdsSharedFaults() && getFault(faults.names[0]).kind().isMidRunCrash();
+    }
+
+    int getInstanceName(CrashPoints.Instance instance) {
+        return Objects.requireNonNull(namesByFault.get(new Fault(FaultKind.CRASH_DURING, instance.name())));
     }
 
     /** Returns the number of faults of {@code pool} that are no crashes. */

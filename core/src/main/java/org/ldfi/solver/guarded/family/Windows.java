@@ -1,5 +1,6 @@
 package org.ldfi.solver.guarded.family;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 
@@ -33,6 +34,17 @@ record Windows(int[] fields) {
             fields[FIELD_COUNT * threshold + LATEST_MS] = NEVER;
         }
         return new Windows(fields);
+    }
+
+    /** Returns these windows and one in which the test of {@code threshold} can have both results. They stay sorted by threshold. */
+    Windows withUnboundedWindow(int threshold) {
+        int start = 0;
+        while (start < fields.length && fields[start + THRESHOLD] < threshold) {
+            start += FIELD_COUNT;
+        }
+        IntArrayList extended = new IntArrayList(fields);
+        extended.addElements(start, new int[] {threshold, ALWAYS, NEVER, 0});
+        return new Windows(extended.toIntArray());
     }
 
     int size() {

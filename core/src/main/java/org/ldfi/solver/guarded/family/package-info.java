@@ -18,6 +18,8 @@
  *   <li>Otherwise it divides the classes on the attribute test that the failure depends on most, and then the faults.
  * </ol>
  *
+ * <p>Mid-run crashes start as a pool of instances, and become regions once the instances are decided. Their failing sets are derived one by one.
+ *
  * <p>The divisions affect only the time, provided that the parts cover the family. A single set that the ranges
  * cannot decide is derived exactly.
  */
