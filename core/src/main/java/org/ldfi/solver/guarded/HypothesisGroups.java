@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.ldfi.lineage.graph.Rule;
 import org.ldfi.solver.guarded.family.SoughtHypotheses;
 import org.ldfi.solver.guarded.proto.HypothesisGroup;
@@ -15,6 +16,9 @@ import org.ldfi.solver.guarded.proto.Job;
 /**
  * Divides the hypotheses that the bounds cannot rule out into the goals of separate family searches. A search divides its faults wherever
  * one of its hypotheses is undecided, so the divisions for independent hypotheses would multiply.
+ *
+ * <p>The hypotheses that need a true counter test or several shared faults are not independent: the same few busy instances leave all of
+ * them undecided. Each search would repeat those divisions, so the first group has them all.
  */
 final class HypothesisGroups {
     private HypothesisGroups() {}
@@ -48,18 +52,19 @@ final class HypothesisGroups {
                 }
             }
         }
-        List<HypothesisGroup.Builder> groups = new ArrayList<>();
-        int keyCount = 0;
+        LongSet independentKeys = new LongOpenHashSet();
+        witnessPaths.getProposals().stream()
+                .filter(proposal -> !proposal.witnessPath().needsInteraction())
+                .forEach(proposal -> independentKeys.add(proposal.hypothesisKey()));
+        Map<Integer, HypothesisGroup.Builder> groups = new TreeMap<>();
+        int independentCount = 0;
         for (Map.Entry<Long, List<Rule>> entry : rulesByKey.entrySet()) {
-            if (keyCount++ % job.getMaxGroupSize() == 0) {
-                groups.add(HypothesisGroup.newBuilder());
-            }
-            entry.getValue()
-                    .forEach(rule -> groups.get(groups.size() - 1)
-                            .addRuleIndexes(rule.index)
-                            .addKeys(entry.getKey()));
+            long key = entry.getKey();
+            int groupIndex = independentKeys.contains(key) ? independentCount++ / job.getMaxGroupSize() : 0;
+            HypothesisGroup.Builder group = groups.computeIfAbsent(groupIndex, absent -> HypothesisGroup.newBuilder());
+            entry.getValue().forEach(rule -> group.addRuleIndexes(rule.index).addKeys(key));
         }
-        return groups.stream().map(HypothesisGroup.Builder::build).toList();
+        return groups.values().stream().map(HypothesisGroup.Builder::build).toList();
     }
 
     /** Returns those of {@code keys} that a search for {@code group} needs to know. */

@@ -70,6 +70,17 @@ final class WitnessPath {
         return cost < ASSUMPTION_COST;
     }
 
+    /** Returns whether the witness path needs a true counter test or several shared faults. */
+    boolean needsInteraction() {
+        int sharedCount = 0;
+        int assumedCount = 0;
+        for (Segment segment = lastSegment; segment != null; segment = segment.previous()) {
+            sharedCount += segment.bound().getSharedCount();
+            assumedCount += segment.bound().getAssumedCount();
+        }
+        return assumedCount > 0 || sharedCount > 1;
+    }
+
     /** Continues with the runs of {@code bound}. See {@link Segment} for {@code testOwner}. */
     WitnessPath extend(Bound bound, @Nullable Rule testOwner) {
         Segment segment = bound.getWitness() == null ? lastSegment : new Segment(lastSegment, bound, site, testOwner);

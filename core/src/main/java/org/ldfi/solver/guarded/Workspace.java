@@ -80,7 +80,7 @@ final class Workspace {
         graph = domain.graph();
         scenario = new Scenario(graph, options.filter());
         sites = scenario.getSites();
-        evaluator = new BoundEvaluator(scenario, cache::getBounds);
+        evaluator = new BoundEvaluator(scenario, options.requests(), cache::getBounds);
         midRunCrashes = new MidRunCrashAssumptions(scenario);
         subsets = new SubsetStatuses(this);
         deriver = new Deriver(scenario, Deriver.AtHypothesis.STOP, cache.derivedRuns);

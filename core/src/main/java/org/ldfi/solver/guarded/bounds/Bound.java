@@ -37,6 +37,9 @@ public final class Bound {
     /** Whether a shared fault may block an attempt. Such a fault costs a whole timeout at each site that it hits. */
     boolean hasBlockedAttempt;
 
+    /** A bit set of the indexes of the requests that can have these runs, as far as their true attribute tests show. Null stands for all. */
+    long @Nullable [] requests;
+
     /** The range of the duration, or of the time until the hypothesis. */
     long minMs;
 
@@ -139,6 +142,7 @@ public final class Bound {
         bound.sharedFaults = sharedFaults;
         bound.midRunCrashCount = midRunCrashCount;
         bound.hasBlockedAttempt = hasBlockedAttempt;
+        bound.requests = requests;
         bound.minMs = newMinMs;
         bound.maxMs = newMaxMs;
         bound.events = events;
@@ -199,7 +203,12 @@ public final class Bound {
         return bound;
     }
 
-    /** Returns whether this bound covers every run of {@code other}, which is in the same chain. */
+    /** Lets the requests of {@code other} have these runs too. */
+    void addRequests(Bound other) {
+        requests = requests == null || other.requests == null ? null : Bits.union(requests, other.requests);
+    }
+
+    /** Returns whether this bound covers every run of {@code other}, which is in the same chain, once it has their {@link #requests}. */
     boolean covers(Bound other) {
         return pathFaultCount <= other.pathFaultCount
                 && sharedCount <= other.sharedCount

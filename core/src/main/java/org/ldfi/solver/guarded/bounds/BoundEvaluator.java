@@ -15,6 +15,7 @@ import org.ldfi.lineage.graph.Scenario;
 import org.ldfi.lineage.graph.SharedRuleCache;
 import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.WorkMeter;
+import org.ldfi.model.Request;
 
 /**
  * Computes, bottom-up, bounds that cover every run of a rule under the scenario's injected faults plus at most
@@ -56,15 +57,18 @@ public final class BoundEvaluator {
     private long goalVersion;
     private long maxBaseWork = Long.MAX_VALUE;
 
-    /** @param baseBounds gives, for each budget, the bounds of the rules to which no decision matters */
-    public BoundEvaluator(Scenario scenario, IntFunction<SharedRuleCache<Bound[]>> baseBounds) {
+    /**
+     * @param requests those of the campaign
+     * @param baseBounds gives, for each budget, the bounds of the rules to which no decision matters
+     */
+    public BoundEvaluator(Scenario scenario, List<Request> requests, IntFunction<SharedRuleCache<Bound[]>> baseBounds) {
         this.baseBounds = baseBounds;
         baseSite = scenario.getSites().createSecondRoot();
         faultlessSite = scenario.getSites().createFaultlessSite();
         this.scenario = scenario;
         int ruleCount = scenario.getGraph().getRules().size();
         conditions = new ActiveConditions(scenario);
-        network = new NetworkBounds(scenario, conditions);
+        network = new NetworkBounds(scenario, conditions, requests);
         midRunCrashes = new MidRunCrashBounds(scenario, network);
         cache = new RuleCache<>(BYTES_PER_RULE, bounds -> BYTES_PER_BOUND * bounds.length);
         containsGoal = new boolean[ruleCount];

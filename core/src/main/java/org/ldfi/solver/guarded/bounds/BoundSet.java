@@ -77,7 +77,7 @@ final class BoundSet {
             for (Bound bound = chains[index]; bound != null; bound = bound.next) {
                 // Merging can make two bounds equal. A covered bound is unlinked, so that it cannot remove its own
                 // cover.
-                if (!isCovered(chains[index], bound)) {
+                if (!mergeIntoCover(chains[index], bound)) {
                     bounds[count++] = bound;
                     previous = bound;
                 } else if (previous == null) {
@@ -99,7 +99,7 @@ final class BoundSet {
     }
 
     private void addCombination(long tag, Bound first, Bound second, @Nullable CounterEvents events, boolean parallel) {
-        if (events == CounterEvents.INFEASIBLE) {
+        if (events == CounterEvents.INFEASIBLE || !intersectRequests(first.requests, second.requests)) {
             return;
         }
         candidate.tag = tag;
@@ -135,6 +135,16 @@ final class BoundSet {
         }
     }
 
+    /** Gives the candidate the requests that are in both sets, and returns false if there is none. */
+    private boolean intersectRequests(long @Nullable [] first, long @Nullable [] second) {
+        if (first == null || second == null) {
+            candidate.requests = first == null ? second : first;
+            return true;
+        }
+        candidate.requests = Bits.intersect(first, second);
+        return Bits.findFirst(candidate.requests) >= 0;
+    }
+
     /** Inserts the values of {@code bound}, with the witnesses of {@code first} and {@code second}. */
     private void insert(Bound bound, Bound first, @Nullable Bound second, boolean parallel) {
         long key = bound.events == null ? bound.tag : Keys.combine(bound.tag, bound.events.signature);
@@ -144,6 +154,7 @@ final class BoundSet {
             if (isMergeable(bound, other)) {
                 sameCost = other;
             } else if (isRedundant(bound, other)) {
+                other.addRequests(bound);
                 return;
             }
         }
@@ -160,6 +171,7 @@ final class BoundSet {
             target.events = target.events.widen(Objects.requireNonNull(bound.events));
         }
         boolean replacesWitness = isNew || hasBetterWitness(bound, target);
+        target.addRequests(bound);
         target.hasBlockedAttempt |= bound.hasBlockedAttempt;
         target.pressure = target.pressure.widen(bound.pressure);
         if (replacesWitness) {
@@ -225,9 +237,11 @@ final class BoundSet {
         return other.assumedCount <= bound.assumedCount && other.covers(bound);
     }
 
-    private static boolean isCovered(Bound chain, Bound bound) {
+    /** Returns whether another bound of {@code chain} covers {@code bound}, and has taken its requests. */
+    private static boolean mergeIntoCover(Bound chain, Bound bound) {
         for (Bound other = chain; other != null; other = other.next) {
             if (other != bound && isRedundant(bound, other)) {
+                other.addRequests(bound);
                 return true;
             }
         }

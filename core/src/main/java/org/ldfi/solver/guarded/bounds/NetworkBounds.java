@@ -1,5 +1,8 @@
 package org.ldfi.solver.guarded.bounds;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.AttemptFaults;
 import org.ldfi.lineage.graph.Bits;
@@ -10,6 +13,8 @@ import org.ldfi.lineage.graph.FinalDecision;
 import org.ldfi.lineage.graph.ResultTable;
 import org.ldfi.lineage.graph.Scenario;
 import org.ldfi.lineage.graph.Site;
+import org.ldfi.model.Request;
+import org.ldfi.model.SpanKind;
 
 /** The bounds of the spans whose behaviour the protocol fixes, given the bounds of their children. */
 final class NetworkBounds {
@@ -23,9 +28,13 @@ final class NetworkBounds {
 
     private final Scenario scenario;
     private final ActiveConditions conditions;
+    private final List<Request> requests;
     private final long[][] singletons;
+    /** By the variable of an attribute test, the {@link Bound#requests} for which it is true. */
+    private final Int2ObjectMap<long[]> requestsByTest = new Int2ObjectOpenHashMap<>();
 
-    NetworkBounds(Scenario scenario, ActiveConditions conditions) {
+    NetworkBounds(Scenario scenario, ActiveConditions conditions, List<Request> requests) {
+        this.requests = requests;
         this.conditions = conditions;
         this.scenario = scenario;
         singletons = new long[scenario.getGraph().getVariables().size()][];
@@ -215,10 +224,18 @@ final class NetworkBounds {
         if (!scenario.isUndecided(variable)) {
             return scenario.isOn(variable) ? TRUE : FALSE;
         }
-        return new Bound[] {
-            Bound.create(ResultTable.TRUE, 0, new Witness.Assumption(child, true)),
-            Bound.create(ResultTable.FALSE, 0, new Witness.Assumption(child, false))
-        };
+        Bound matched = Bound.create(ResultTable.TRUE, 0, new Witness.Assumption(child, true));
+        matched.requests = requestsByTest.computeIfAbsent(
+                variable, absent -> selectRequests((SpanKind.AttributeTest) child.spec.kind()));
+        return new Bound[] {matched, Bound.create(ResultTable.FALSE, 0, new Witness.Assumption(child, false))};
+    }
+
+    private long[] selectRequests(SpanKind.AttributeTest test) {
+        long[] selected = new long[(requests.size() + Long.SIZE - 1) / Long.SIZE];
+        for (int index = 0; index < requests.size(); index++) {
+            Bits.set(selected, index, test.matches(requests.get(index)));
+        }
+        return selected;
     }
 
     private Bound boundAddition(Counter counter) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.ldfi.lineage.graph.Bits;
 
 class BoundSetTest {
     @Test
@@ -21,7 +22,8 @@ class BoundSetTest {
 
             assertThat(added)
                     .as("seed %d", seed)
-                    .allMatch(bound -> result.stream().anyMatch(kept -> kept.covers(bound)));
+                    .allMatch(
+                            bound -> result.stream().anyMatch(kept -> kept.covers(bound) && hasRequests(kept, bound)));
         }
     }
 
@@ -32,6 +34,11 @@ class BoundSetTest {
         bound.sharedCount = 1;
         bound.sharedFaults = new long[] {1 + random.nextInt(3)};
         bound.hasBlockedAttempt = random.nextBoolean();
+        bound.requests = random.nextInt(4) == 0 ? null : new long[] {1 + random.nextInt(7)};
         return bound;
+    }
+
+    private static boolean hasRequests(Bound kept, Bound added) {
+        return kept.requests == null || (added.requests != null && Bits.containsAll(kept.requests, added.requests));
     }
 }
