@@ -52,3 +52,20 @@ The simulation had 200 workers, 8 campaigns that outlast the hour, and 20 checks
 | `--team` and `--priority high` | 110 to 194 s | 17,119 |
 
 No slot is held for a check between its rounds, so one with more rounds waits up to an experiment's time in each.
+
+## Slots for a check's next round
+
+On real processes, with 200 slots and a night that fills them, a check of playback.yaml without probes took 185 to 214 s in a burst of three, and 253 to over 319 s in a burst of five.
+The reservation for short campaigns ends after 33 experiments, and each night campaign below its equal share may take the reserved slots. A model with 200 slots and checks of four or five rounds gives these mean
+times. The night's experiments end either all together or evenly spread.
+
+| option | one check, together | one check, spread | the slowest of three, spread | the slowest of five, spread |
+| --- | --- | --- | --- | --- |
+| As before | 312 s | 242 s | 314 s | 363 s |
+| Checks of one team share equally | 312 s | 242 s | 324 s | 376 s |
+| That, and each keeps an equal share of the slots | 265 s | 234 s | 306 s | 354 s |
+| That, with half of the slots kept for all checks | 253 s | 198 s | 286 s | 352 s |
+
+I expected the order among checks to matter, and it does not, so only the last reservation is built. By estimate it idles about 6,000 slot seconds for a lone check, which is 1% of the fleet's hour.
+Five such checks need 1,550 experiments, or 287 s of all 200 workers, so no order can finish that burst much below 5 minutes.
+A search of a higher priority also plans for its part of that half. With an equal share beside 50 parts of a night, it planned for 3 workers.

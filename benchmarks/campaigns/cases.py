@@ -22,6 +22,8 @@ class Disturbance(Enum):
     THROTTLE = auto()
     # Every 5 s a worker is killed or paused, and one with a new name replaces it.
     CHURN = auto()
+    # 30% of an elastic cluster's workers get SIGTERM, and do not return.
+    DEPARTURES = auto()
 
 
 @dataclass(frozen=True)
@@ -42,8 +44,11 @@ class Case:
     history_stride: int | None = None
     campaign_count: int = 1
     concurrency: int = 1
-    # The options of a campaign on playback.yaml that is submitted first, and outlasts the timed ones.
+    # For each campaign, its start in seconds after the first one's, and its team.
+    arrivals: tuple[tuple[int, str], ...] = ()
+    # The options of the campaigns on playback.yaml that are submitted first, and outlast the timed ones.
     background_options: str | None = None
+    background_count: int = 1
     # The live heap of the nodes is measured after each of these numbers of campaigns.
     heap_sample_counts: tuple[int, ...] = ()
     # The target is this command, followed by the mesh file, instead of the emulator.
@@ -74,6 +79,22 @@ RETAINED_HEAP = Case(
 )
 SEEDS = "--seed " + ",".join(str(seed) for seed in range(1, 21))
 LEADER_CAPACITY = replace(SCALING, options=f"--search whole-run --max-faults 2 --experiment-delay 3ms {SEEDS}")
+# By its start in seconds, each burst with one letter for the team of each check. Its checks start 10 s apart.
+# The 20 checks of an hour arrive in half of that, since the time between bursts shows nothing.
+MERGE_CHECK_BURSTS = {0: "aab", 300: "c", 540: "abab", 900: "ad", 1170: "aba", 1470: "be", 1740: "abacb"}
+MERGE_CHECKS = Case(
+    "--max-faults 2 --experiment-delay 36s --priority high",
+    1200,
+    campaign_count=20,
+    concurrency=20,
+    arrivals=tuple(
+        (start_s + 10 * index, team)
+        for start_s, teams in MERGE_CHECK_BURSTS.items()
+        for index, team in enumerate(teams)
+    ),
+    background_options="--search whole-run --experiment-delay 36s --team night",
+    background_count=8,
+)
 
 CASES = {
     "main": MAIN,
@@ -81,6 +102,8 @@ CASES = {
     "main-with-faults": replace(MAIN, disturbance=Disturbance.KILL_AND_STALL),
     "main-with-slow-workers": replace(MAIN, disturbance=Disturbance.THROTTLE),
     "main-with-churn": replace(MAIN, disturbance=Disturbance.CHURN),
+    "main-with-departures": replace(MAIN, disturbance=Disturbance.DEPARTURES),
+    "merge-checks": MERGE_CHECKS,
     "pack-off": Case("--experiment-delay 36s --pack off", 250, window_s=(100, 240), history_stride=1),
     "no-delay": Case("", 300),
     "main-in-512-mib": replace(MAIN, worker_options="--memory-mib 512"),

@@ -50,7 +50,8 @@ class Client:
         self.build.run_command("cluster", "set-min-workers", "--dir", self.cluster_directory, min_count)
         if self.case.background_options:
             options = ["--cluster", self.cluster_directory, *self.case.background_options.split()]
-            self.build.run_command("submit", EXAMPLES_DIRECTORY / "playback.yaml", *options)
+            for _ in range(self.case.background_count):
+                self.build.run_command("submit", EXAMPLES_DIRECTORY / "playback.yaml", *options)
             time.sleep(BACKGROUND_LEAD_TIME_S)
         return live_count
 
@@ -65,7 +66,13 @@ class Client:
                     for role, group in nodes.list_by_role().items():
                         heap_mib = max(node.measure_live_heap_mib() for node in group)
                         figures[f"{role}_heap_mib_after_{count}"] = round(heap_mib, 1)
-        return {**figures, "total_s": time.monotonic() - start_time}
+        figures["total_s"] = time.monotonic() - start_time
+        if self.case.background_options:
+            summaries = json.loads(self.build.run_command("status", "--cluster", self.cluster_directory, "--json"))
+            figures["background_experiment_counts"] = [
+                summary["experiment_count"] for summary in summaries[:self.case.background_count]
+            ]
+        return figures
 
     def read_results(self, campaigns: list[dict[str, Any]]) -> None:
         """Adds to `campaigns` what their output directories hold. This runs after the nodes have stopped."""
@@ -90,6 +97,10 @@ class Client:
         arguments += ["--baseline", self.baseline_directory / str(index)] if self.baseline_directory else []
         arguments += ["--max-duration", f"{self.case.max_duration_s}s"]
         arguments += ["--cluster", self.cluster_directory] if self.case.worker_count else []
+        if self.case.arrivals:
+            delay_s, team = self.case.arrivals[index]
+            arguments += ["--team", team]
+            time.sleep(delay_s)
         start_time = time.monotonic()
         with (self.log_directory / f"client-{index}.log").open("w") as log:
             process = self.build.start_process(*arguments, stdout=log, stderr=log)

@@ -18,7 +18,7 @@ from typing import Any
 
 from barrier import Barrier
 from build import Build
-from cases import CASES, EXAMPLES_DIRECTORY, GENERATED_MESHES, Case
+from cases import CASES, EXAMPLES_DIRECTORY, GENERATED_MESHES, Case, Disturbance
 from client import Client
 from nodes import LocalNodes, Placement
 from summarize import RECORD_FORMAT_VERSION, print_runs
@@ -87,9 +87,9 @@ class Driver:
         if arguments.cluster:
             shutil.copytree(arguments.cluster, cluster_directory)
         else:
-            arguments.builds[0].run_command(
-                "cluster", "init", "--dir", cluster_directory, "--workers", 1, "--standbys", 0
-            )
+            is_elastic = any(CASES[name].disturbance == Disturbance.DEPARTURES for name in arguments.cases)
+            options = ["--workers", 1, "--standbys", 0, *(["--elastic"] if is_elastic else [])]
+            arguments.builds[0].run_command("cluster", "init", "--dir", cluster_directory, *options)
         self._placement = Placement(cluster_directory, arguments.host, arguments.hosts[arguments.first_worker_host:])
 
     def measure_run(self, case_name: str, build: Build) -> dict[str, Any]:

@@ -31,6 +31,7 @@ FAULT_TIME_S = 105
 RESTART_DELAY_S = 10
 KILLED_WORKER_STRIDE = 10
 STALLED_WORKER_STRIDE = 20
+DEPARTING_WORKERS_OF_TEN = 3
 THROTTLE_STOP_S = 0.45
 THROTTLE_RUN_S = 0.05
 CHURN_INTERVAL_S = 5
@@ -193,6 +194,9 @@ class LocalNodes:
             sampler.start()
             self._replace_workers()
             sampler.join()
+        elif self._case.disturbance == Disturbance.DEPARTURES and self._wait_until(FAULT_TIME_S):
+            departing = [node for index, node in self.workers.items() if index % 10 < DEPARTING_WORKERS_OF_TEN]
+            signal_nodes(departing, signal.SIGTERM)
         elif self._case.window_s:
             self._measure_coordinator_cpu(*self._case.window_s)
 

@@ -71,8 +71,11 @@ def describe_run(run: dict[str, Any]) -> dict[str, Any]:
         complete_count = sum(each.get("stop_reason") == "complete" for each in run["campaigns"])
         figures["complete_campaigns_per_hour"] = round(3600 * complete_count / run["total_s"], 1)
         figures["mean_wait_s"] = round(statistics.mean(each["command_s"] for each in run["campaigns"]))
+        figures["max_wait_s"] = round(max(each["command_s"] for each in run["campaigns"]))
         counts = [each.get("experiment_count", 0) for each in run["campaigns"]]
         figures["mean_experiment_count"] = round(statistics.mean(counts))
+    if run.get("background_experiment_counts"):
+        figures["background_experiment_counts"] = ",".join(map(str, run["background_experiment_counts"]))
     if not case.worker_count:
         return {**figures, **{key: round(campaign[key], 1) for key in ("command_s", "command_cpu_s")}}
     if case.window_s:

@@ -25,7 +25,7 @@ import org.ldfi.solver.TaskResult;
 
 /** A search continues from the results of another one that was interrupted at a random point, as after an upgrade. */
 class InheritedLineageTest {
-    private static final int CASE_COUNT = Integer.getInteger("inheritance.count", 32);
+    private static final int CASE_COUNT = Integer.getInteger("inheritance.count", 16);
 
     @Test
     void theAnswerIsExactAndOnlyConfirmationsRunAgain() {

@@ -2,6 +2,7 @@ package org.ldfi.campaign.scheduler;
 
 import java.util.Collection;
 import org.ldfi.campaign.proto.Tenant;
+import org.ldfi.campaign.state.WorkerShares;
 
 /**
  * Decides which campaign gets a free slot. Tenants share the workers by weighted start-time fair queueing.
@@ -79,6 +80,9 @@ final class CampaignOrder {
         if (queues.size() == 1 || queue.estimateCostUs(entry.task) < RESERVATION_COST_LIMIT_US) {
             return false;
         }
+        if (isReservedForHigherPriority(queue, liveSlotCount, nowMs)) {
+            return true;
+        }
         int share = liveSlotCount / queues.size();
         if (queue.slotLeaseCount < Math.max(1, share)) {
             return false;
@@ -94,6 +98,25 @@ final class CampaignOrder {
                 missingCount += Math.max(0, Math.min(share, other.updatePeakDemand(nowMs)) - other.slotLeaseCount);
             }
         }
+        return missingCount > 0 && freeSlotCount <= missingCount;
+    }
+
+    /**
+     * Campaigns of a higher priority than {@code queue} keep their recent demand between rounds whatever their length, but
+     * together no more than {@link WorkerShares#countPrioritySlots}. One that has a ready task competes for slots as usual.
+     */
+    private boolean isReservedForHigherPriority(CampaignQueue queue, int liveSlotCount, long nowMs) {
+        int freeSlotCount = liveSlotCount;
+        long heldCount = 0;
+        long demand = 0;
+        for (CampaignQueue other : queues) {
+            freeSlotCount -= other.slotLeaseCount;
+            if (other.share.costFactor < queue.share.costFactor && other.isRunning()) {
+                heldCount += other.slotLeaseCount;
+                demand += other.hasWork() ? other.slotLeaseCount : other.updatePeakDemand(nowMs);
+            }
+        }
+        long missingCount = Math.min(demand, WorkerShares.countPrioritySlots(liveSlotCount)) - heldCount;
         return missingCount > 0 && freeSlotCount <= missingCount;
     }
 }

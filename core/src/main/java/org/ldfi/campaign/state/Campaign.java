@@ -221,8 +221,9 @@ public final class Campaign {
     }
 
     /** Tells a running search its share of the workers, so that it speculates only on workers that would be idle. */
-    void updateWorkerShare(int runningCampaignCount) {
-        int share = Math.max(1, getSearch().getOptions().workerCount() / runningCampaignCount);
+    void updateWorkerShare(WorkerShares shares) {
+        int share = shares.computeShare(
+                getTenant().getPriority(), getSearch().getOptions().workerCount());
         if (hasCurrentSearch() && share != record.getWorkerShare()) {
             record.setWorkerShare(share);
             data.addWorkerShare(share);

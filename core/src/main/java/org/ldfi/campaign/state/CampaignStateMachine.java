@@ -93,8 +93,9 @@ public final class CampaignStateMachine {
                 enforceRetention();
             }
         }
+        WorkerShares shares = new WorkerShares(runningCampaignsById.values());
         for (Campaign campaign : runningCampaignsById.values()) {
-            campaign.updateWorkerShare(runningCampaignsById.size());
+            campaign.updateWorkerShare(shares);
             campaign.finishEntry();
         }
         return outcomes;

@@ -38,6 +38,25 @@ class TenantShareTest {
         assertThat(measureShare(id)).isCloseTo(expectedShare, withinPercentage(10));
     }
 
+    /** All experiments of the night end together, just before the check has planned its next round. */
+    @Test
+    void aCheckOfAHigherPriorityFindsHalfOfTheWorkersIdleForItsSecondRound() {
+        IntStream.range(0, 8)
+                .forEach(index -> cluster.submit(defineCampaign("night-" + index, "night", Priority.PRIORITY_NORMAL)));
+        cluster.simulator.runFor(55 * DELAY_MS);
+        CampaignDefinition.Builder check = cluster.defineCampaign(
+                        "check", Meshes.createFanOut(3), 1, SearchOptions.Mode.WHOLE_RUN)
+                .setExperimentDelayMs(DELAY_MS + 2_000)
+                .setTenant(Tenant.newBuilder().setPriority(Priority.PRIORITY_HIGH));
+
+        long id = cluster.submit(check);
+        cluster.simulator.runUntil(() -> cluster.getCampaign(id).getWorkerTimeUs() > 0, 3 * DELAY_MS);
+        cluster.simulator.runFor(500);
+
+        // The night gets its ninth of the 10 reserved slots once the check has tasks.
+        assertThat(cluster.getStatus(id).getLeasedTaskCount()).isGreaterThanOrEqualTo(8);
+    }
+
     @Test
     void aResumeChangesThePriorityOfARunningCampaign() {
         cluster.submit(defineCampaign("first", "", Priority.PRIORITY_NORMAL));
