@@ -15,7 +15,7 @@ import org.ldfi.report.store.StoreJson;
 
 /**
  * Relates the parts of a campaign on a coordinator, to which each is a campaign of its own. Their submission keys share a
- * prefix, and a label of the first part holds the manifest.
+ * prefix, and a label of each part holds the manifest. Up to release 0.5.0, only the first part had it.
  */
 final class PartKeys {
     private static final String MANIFEST_LABEL = "parts";
@@ -29,22 +29,26 @@ final class PartKeys {
     }
 
     static CampaignDefinition attachKey(CampaignDefinition definition, PartsManifest manifest, int partIndex) {
-        CampaignDefinition.Builder builder = definition.toBuilder().setSubmissionKey(formatKey(manifest, partIndex));
-        if (partIndex == 0) {
-            builder.putLabels(MANIFEST_LABEL, StoreJson.MAPPER.writeValueAsString(manifest));
-        }
-        return builder.build();
+        return definition.toBuilder()
+                .setSubmissionKey(formatKey(manifest, partIndex))
+                .putLabels(MANIFEST_LABEL, StoreJson.MAPPER.writeValueAsString(manifest))
+                .build();
     }
 
     /** Returns the manifest of the campaign of which {@code campaignId} is a part, if it is one. */
     static Optional<PartsManifest> findManifest(CampaignClient client, long campaignId) {
         Matcher matcher =
                 PART_KEY.matcher(client.getStatus(campaignId).getSummary().getSubmissionKey());
+        return !matcher.matches()
+                ? Optional.empty()
+                : readManifest(client, campaignId)
+                        .or(() -> Optional.ofNullable(mapSummariesByKey(client).get(matcher.group(1) + SEPARATOR + 0))
+                                .flatMap(first -> readManifest(client, first.getCampaignId())));
+    }
+
+    private static Optional<PartsManifest> readManifest(CampaignClient client, long campaignId) {
         return Optional.ofNullable(
-                        matcher.matches() ? mapSummariesByKey(client).get(matcher.group(1) + SEPARATOR + 0) : null)
-                .map(first -> client.getDefinition(first.getCampaignId())
-                        .getLabelsMap()
-                        .get(MANIFEST_LABEL))
+                        client.getDefinition(campaignId).getLabelsMap().get(MANIFEST_LABEL))
                 .map(json -> StoreJson.MAPPER.readValue(json, PartsManifest.class));
     }
 

@@ -1,10 +1,12 @@
 package org.ldfi.cli;
 
+import com.google.protobuf.ByteString;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -23,7 +25,6 @@ import org.ldfi.mesh.PartSelection;
 import org.ldfi.report.compare.WarmStart;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.PartsDirectory;
-import org.ldfi.report.store.PartsManifest;
 import org.ldfi.report.text.Formats;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.targets.TargetFactory;
@@ -36,6 +37,10 @@ final class PartsRun {
     /** The first rounds of a part keep about this many workers busy. More running parts would only take memory. */
     private static final int WORKERS_PER_PART = 4;
 
+    /** A part with slow experiments keeps about 18 workers busy. The excess fills the gaps between rounds. */
+    private static final int WORKERS_PER_SLOW_PART = 10;
+
+    private static final long MIN_SLOW_DELAY_MS = 1000;
     private static final int MIN_RUNNING_COUNT = 2;
 
     private record RunningPart(int index, CampaignDefinition definition, long campaignId) {}
@@ -46,7 +51,7 @@ final class PartsRun {
     private final RunDeadline deadline;
     private final PrintWriter err;
     private final List<RunningPart> runningParts = new ArrayList<>();
-    private final List<Integer> pendingIndexes = new ArrayList<>();
+    private final BitSet completeIndexes = new BitSet();
     private long pollCount;
 
     private PartsRun(
@@ -132,86 +137,94 @@ final class PartsRun {
             IntPredicate isPending,
             String interruptSuffix,
             BiFunction<Long, Consumer<CampaignStatus>, CampaignStatus> awaiter) {
-        IntStream.range(0, definitions.definitions().size()).filter(isPending).forEach(pendingIndexes::add);
+        int partCount = definitions.definitions().size();
+        IntStream.range(0, partCount).filter(directory::hasCompleteResult).forEach(completeIndexes::set);
+        PartQueue queue = new PartQueue(
+                IntStream.range(0, partCount).mapToObj(this::describePart).toList(), isPending);
 
-        err.println("Running " + pendingIndexes.size() + " of "
-                + Formats.formatCount(definitions.definitions().size(), "part") + " of "
+        err.println("Running " + queue.size() + " of "
+                + Formats.formatCount(partCount, "part") + " of "
                 + Formats.sanitizeText(directory.manifest().targetSource()) + " in " + directory.path());
 
         InterruptNotice notice =
                 new InterruptNotice(RunCommand.describeResumption(directory.path()) + interruptSuffix, err);
         try (notice) {
-            for (startParts(client); !runningParts.isEmpty(); startParts(client)) {
+            for (startParts(client, queue); !runningParts.isEmpty(); startParts(client, queue)) {
                 RunningPart oldest = runningParts.get(0);
                 CampaignStatus status = awaiter.apply(oldest.campaignId(), current -> {
                     enforceDeadline(client);
-                    pollYoungerPart(client);
+                    pollYoungerPart(client, queue);
                 });
                 exportPart(client, oldest, status);
             }
         }
 
-        if (!pendingIndexes.isEmpty()) {
+        if (queue.size() > 0) {
             output.markIncomplete("The time budget ran out before "
-                    + Formats.formatCount(pendingIndexes.size(), "part") + " started; repeat the command with --output "
+                    + Formats.formatCount(queue.size(), "part") + " started; repeat the command with --output "
                     + Formats.quotePath(directory.path()) + " and a larger --max-duration.");
         }
     }
 
     /** Replaces one of the parts after the oldest if it has ended, so that a long part does not hold up the others. */
-    private void pollYoungerPart(CampaignClient client) {
+    private void pollYoungerPart(CampaignClient client, PartQueue queue) {
         if (runningParts.size() > 1) {
             RunningPart part = runningParts.get(1 + (int) (pollCount++ % (runningParts.size() - 1)));
             CampaignStatus status = client.getStatus(part.campaignId());
             if (status.getSummary().getStopReason() == StopReason.STOP_REASON_COMPLETE) {
                 exportPart(client, part, status);
-                startParts(client);
+                startParts(client, queue);
             }
         }
     }
 
     private void exportPart(CampaignClient client, RunningPart part, CampaignStatus status) {
         output.exportPart(part.index(), client, part.definition(), status);
+        completeIndexes.set(part.index(), directory.hasCompleteResult(part.index()));
         runningParts.removeIf(running -> running.index() == part.index());
         ProgressDisplay.create(err).printMessage(StatusText.formatSummary(status.getSummary()));
     }
 
-    /** Prefers the flows that have no running part, since a part starts from the lineage of its flow's complete parts. */
-    private void startParts(CampaignClient client) {
-        int workerCount = definitions.definitions().get(0).getSearchOptions().getWorkerCount();
-        int maxRunningCount = Math.min(MAX_RUNNING_COUNT, Math.max(MIN_RUNNING_COUNT, workerCount / WORKERS_PER_PART));
-        while (runningParts.size() < maxRunningCount && !pendingIndexes.isEmpty() && !deadline.isExpired()) {
-            Integer index = pendingIndexes.stream()
-                    .filter(pending ->
-                            runningParts.stream().noneMatch(running -> hasSameFlow(pending, running.index())))
-                    .findFirst()
-                    .orElse(pendingIndexes.get(0));
-            CampaignDefinition definition = addSiblingLineage(index, definitions.getDefinition(index));
+    private PartQueue.Part describePart(int index) {
+        CampaignDefinition definition = definitions.definitions().get(index);
+        return new PartQueue.Part(
+                directory.manifest().parts().get(index).flow(),
+                definition.getTarget().getSpecification().length(),
+                definition.getSearchOptions().getFaultKindsCount(),
+                definition.getSearchOptions().getMaxFaults());
+    }
+
+    private void startParts(CampaignClient client, PartQueue queue) {
+        CampaignDefinition first = definitions.definitions().get(0);
+        int workersPerPart =
+                first.getExperimentDelayMs() < MIN_SLOW_DELAY_MS ? WORKERS_PER_PART : WORKERS_PER_SLOW_PART;
+        int maxRunningCount = Math.min(
+                MAX_RUNNING_COUNT,
+                Math.max(MIN_RUNNING_COUNT, first.getSearchOptions().getWorkerCount() / workersPerPart));
+        while (runningParts.size() < maxRunningCount && queue.size() > 0 && !deadline.isExpired()) {
+            int index = queue.takeNext(
+                    other -> runningParts.stream().anyMatch(running -> running.index() == other), completeIndexes::get);
+            CampaignDefinition definition = addSiblingLineage(
+                    queue.streamSiblings(index).filter(other -> other != index), definitions.getDefinition(index));
             runningParts.add(new RunningPart(
                     index, definition, client.submitOrResume(definition).getCampaignId()));
-            pendingIndexes.remove(index);
         }
     }
 
-    /** The last complete part of the flow has the lineage of those that ended before its start. */
-    private CampaignDefinition addSiblingLineage(int partIndex, CampaignDefinition definition) {
-        return IntStream.iterate(partIndex - 1, index -> index >= 0, index -> index - 1)
-                .filter(index -> hasSameFlow(index, partIndex) && directory.hasCompleteResult(index))
-                .boxed()
-                .findFirst()
-                .flatMap(index ->
-                        directory.findResult(directory.manifest().parts().get(index)))
+    /** The largest lineage is that of the widest part, or of one that has reused it. */
+    private CampaignDefinition addSiblingLineage(IntStream siblingIndexes, CampaignDefinition definition) {
+        return siblingIndexes
+                .filter(completeIndexes::get)
+                .mapToObj(directory.manifest().parts()::get)
+                .flatMap(part -> directory.findResult(part).stream())
+                .max(Comparator.comparingLong(sibling -> sibling.readLineageDeltas().stream()
+                        .mapToLong(ByteString::size)
+                        .sum()))
                 .map(sibling -> WarmStart.addLineage(sibling, SolverCodec.decodeOptions(definition.getSearchOptions())))
                 .map(options -> definition.toBuilder()
                         .setSearchOptions(SolverCodec.encodeOptions(options))
                         .build())
                 .orElse(definition);
-    }
-
-    private boolean hasSameFlow(int firstIndex, int secondIndex) {
-        List<PartsManifest.Part> parts = directory.manifest().parts();
-        return Objects.equals(
-                parts.get(firstIndex).flow(), parts.get(secondIndex).flow());
     }
 
     private void enforceDeadline(CampaignClient client) {
