@@ -1,5 +1,7 @@
 package org.ldfi.benchmarks;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -8,9 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.ldfi.differential.ParallelCampaign;
 import org.ldfi.differential.TaskExecutor;
-import org.ldfi.differential.TaskQueue;
 import org.ldfi.model.Target;
 import org.ldfi.solver.ExperimentPrice;
 import org.ldfi.solver.Search;
@@ -19,7 +21,7 @@ import org.ldfi.solver.Task;
 import org.ldfi.solver.TaskResult;
 
 /**
- * Runs a search on a simulated clock. An experiment holds a worker for its full price, and a solver job for a multiple of its CPU time.
+ * Runs a search on a simulated clock. A worker runs one experiment for its full price, and beside it one solver job for a multiple of its CPU time.
  * The workers share one lineage and its caches, and messages take no time, so a cluster is somewhat slower.
  */
 final class ClockedCampaign {
@@ -33,7 +35,7 @@ final class ClockedCampaign {
     private final Target target;
     private final double jobTimeFactor;
     private final SearchWorker worker;
-    private final TaskQueue queue = new TaskQueue();
+    private final LongSet startedIds = new LongOpenHashSet();
     private final PriorityQueue<Execution> executions = new PriorityQueue<>(Comparator.comparingLong(Execution::endMs)
             .thenComparingLong(execution -> execution.task().id()));
     private long nowMs;
@@ -46,12 +48,11 @@ final class ClockedCampaign {
         worker = new SearchWorker(search.getOptions());
     }
 
-    /** Runs until the search stops or the clock passes {@code maxDurationMs}. {@code observer} is called after each result. */
-    void runToEnd(int threadCount, long maxDurationMs, Consumer<Execution> observer) {
+    /** Runs until the search stops or {@code isTimeUp} accepts the clock. {@code observer} is called after each result. */
+    void runToEnd(int threadCount, LongPredicate isTimeUp, Consumer<Execution> observer) {
         ExecutorService executor = Executors.newFixedThreadPool(threadCount);
-        search.setTaskListener(queue);
         try {
-            while (search.getStatus() == Search.Status.RUNNING && nowMs <= maxDurationMs) {
+            while (search.getStatus() == Search.Status.RUNNING && !isTimeUp.test(nowMs)) {
                 startTasks(executor);
                 nowMs = (executions.element().endMs() + TICK_MS - 1) / TICK_MS * TICK_MS;
                 while (!executions.isEmpty() && executions.element().endMs() <= nowMs) {
@@ -71,10 +72,18 @@ final class ClockedCampaign {
         int version = worker.getLineageVersion();
         worker.mergeDeltas(version, search.getDeltas(version, search.getLineageVersion()));
         List<CompletableFuture<Execution>> started = new ArrayList<>();
-        while (!queue.isEmpty()
-                && executions.size() + started.size() < search.getOptions().workerCount()) {
-            Task task = queue.takeFirst();
-            started.add(CompletableFuture.supplyAsync(() -> executeTask(task), executor));
+        for (Class<? extends Task> type : List.of(Task.Solve.class, Task.Run.class)) {
+            long busyCount = executions.stream()
+                    .map(Execution::task)
+                    .filter(type::isInstance)
+                    .count();
+            search.getOpenTasks().stream()
+                    .filter(task -> type.isInstance(task) && !startedIds.contains(task.id()))
+                    .limit(search.getOptions().workerCount() - busyCount)
+                    .forEach(task -> {
+                        startedIds.add(task.id());
+                        started.add(CompletableFuture.supplyAsync(() -> executeTask(task), executor));
+                    });
         }
         started.forEach(future -> executions.add(future.join()));
     }

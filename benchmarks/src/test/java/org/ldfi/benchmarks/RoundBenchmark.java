@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.ldfi.benchmarks.ClockedCampaign.Execution;
 import org.ldfi.differential.BaselineCampaigns;
@@ -55,6 +57,9 @@ public final class RoundBenchmark implements Callable<Integer> {
 
     @Option(names = "--max-seconds", description = "The simulated time after which the campaign stops.")
     private long maxSeconds = 3600;
+
+    @Option(names = "--max-wall-seconds")
+    private long maxWallSeconds = 3600;
 
     @Option(names = "--promises", split = ",", description = "The emulator's promises that are kept, or none.")
     private List<String> promises = RulePromises.ALL.listNames();
@@ -103,7 +108,9 @@ public final class RoundBenchmark implements Callable<Integer> {
     private void runCampaign(Search search, Target target) {
         executions.clear();
         firstFindingMs = 0;
-        new ClockedCampaign(search, target, jobTimeFactor).runToEnd(threadCount, 1000 * maxSeconds, execution -> {
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(maxWallSeconds);
+        LongPredicate isTimeUp = nowMs -> nowMs > 1000 * maxSeconds || System.nanoTime() > deadlineNanos;
+        new ClockedCampaign(search, target, jobTimeFactor).runToEnd(threadCount, isTimeUp, execution -> {
             executions.add(execution);
             if (firstFindingMs == 0 && !search.getFindings().isEmpty()) {
                 firstFindingMs = execution.endMs();

@@ -174,6 +174,18 @@ public final class Derivation {
         return result != UNKNOWN && result != ResultTable.CRASHED;
     }
 
+    /** Returns when the last span at or below this one ends. A span that never ends counts up to its last known step. */
+    public long measureExtentMs() {
+        if (extentMs < NEVER_MS) {
+            return extentMs;
+        }
+        long lastEndMs = isEnded() ? durationMs : 0;
+        for (Step step : steps) {
+            lastEndMs = Math.max(lastEndMs, step.startMs + step.run.measureExtentMs());
+        }
+        return lastEndMs;
+    }
+
     /** Returns whether this root derives success from observed alternatives alone. */
     public boolean isPass() {
         return !undetermined && result == ResultTable.PASS;

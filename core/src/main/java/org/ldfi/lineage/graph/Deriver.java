@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Results;
 import org.ldfi.model.SpanKind;
 
 /**
@@ -48,6 +49,9 @@ public final class Deriver {
     private final List<Derivation.Step> stepStack = new ArrayList<>();
     private CounterHistory history;
 
+    /** While a borrowed child is derived, the rule whose cached run will hold it. That run may depend only on the rule's own variables. */
+    private @Nullable Rule borrower;
+
     /** @param faultFreeRuns the runs with no fault and no true counter test, for derivers with this {@code atHypothesis} */
     public Deriver(Scenario scenario, AtHypothesis atHypothesis, SharedRuleCache<Derivation> faultFreeRuns) {
         this.faultFreeRuns = faultFreeRuns;
@@ -72,6 +76,7 @@ public final class Deriver {
     /** Derives the run of the injected faults. Every attribute test must be decided. */
     public Derivation deriveRun() {
         bulkheads.clear();
+        borrower = null;
         Derivation root = findFixedPoint();
         while (bulkheads.advanceDecisions(root)) {
             root = findFixedPoint();
@@ -111,11 +116,16 @@ public final class Deriver {
     }
 
     private Derivation deriveRule(Rule rule, Site site, long context, long startMs) {
-        if (bulkheads.mayAffect(rule)) {
+        if (atHypothesis == AtHypothesis.GUESS && rule.initialState == null && !rule.parents.isEmpty()) {
+            return guessRule(rule, site, context, startMs);
+        } else if (bulkheads.mayAffect(rule)) {
             scenario.getMeter().addWork(WORK_PER_RULE);
             return deriveStates(rule, site, context, startMs);
         }
-        long injectionHash = scenario.hashInjections(rule, site, context) + history.hashReachedCounters(rule, startMs);
+        long rpcNameMask =
+                atHypothesis == AtHypothesis.GUESS ? graph.getGuesser().getRpcNameMask(rule) : rule.rpcNameMask;
+        long injectionHash =
+                scenario.hashInjections(rule, site, context, rpcNameMask) + history.hashReachedCounters(rule, startMs);
         long inputHash = injectionHash + midRunCrashes.hashMidRunCrashes(rule, startMs, startMs);
         // A run that is over before the next mid-run crash is the same whenever that mid-run crash comes.
         long nextCrashMs = midRunCrashes.findNextCrashMs(rule, startMs);
@@ -141,6 +151,55 @@ public final class Deriver {
             scenario.getMeter().addWork(WORK_PER_RULE);
             cache.put(rule, hash, run);
         }
+        return run;
+    }
+
+    /** Predicts a rule that has never run. With no analogous rule it succeeds at once. */
+    private Derivation guessRule(Rule rule, Site site, long context, long startMs) {
+        if (graph.findPrefix(rule.key) != null) {
+            return followAlternatives(rule, site, context, startMs);
+        }
+        borrower = rule.parents.get(0);
+        Derivation run = deriveBorrowedRule(rule, site, startMs);
+        borrower = null;
+        return new Derivation(
+                run.result, run.durationMs, run.steps, new Derivation.Hypothesis(rule.key, rule, 0), null);
+    }
+
+    /** The hypotheses of a borrowed rule belong to another call path, so its run has none. */
+    private Derivation deriveBorrowedRule(Rule rule, Site site, long startMs) {
+        Rule example = rule.initialState == null ? graph.getGuesser().findExample(rule) : rule;
+        if (example == null || example.isOpaque()) {
+            return ADDED;
+        }
+        Derivation run = deriveStates(example, site, 0, startMs);
+        return run.hypothesis == null ? run : new Derivation(run.result, run.durationMs, run.steps, null, null);
+    }
+
+    /** Predicts a {@code child} of an analogous rule in place of {@code rule}. The route of an attempt is unknown, so only drops act on it. */
+    private Derivation deriveBorrowedChild(Rule rule, Child child, Site site, long startMs) {
+        Rule outerBorrower = borrower;
+        Rule owner = outerBorrower == null ? rule : outerBorrower;
+        borrower = owner;
+        Derivation run;
+        if (child instanceof Child.Internal internal) {
+            run = deriveBorrowedRule(internal.rule, site, startMs);
+        } else if (child instanceof Child.Rpc rpc) {
+            Site attempt = scenario.getSites().getChild(site, rpc.nameId);
+            run = attempt.isInjected(Site.REQUEST) || attempt.isInjected(Site.RESPONSE)
+                    ? Derivation.createLeaf(ResultTable.TIMEOUT, rpc.kind.timeoutMs())
+                    : Derivation.createLeaf(ResultTable.OK, graph.getGuesser().estimateDurationMs(rpc));
+        } else if (child instanceof Child.Deadline deadline) {
+            Derivation operand = deriveBorrowedChild(rule, deadline.operand, site, startMs);
+            run = wrapRun(deadline.operand, operand, 0, operand.durationMs, deadline.timeoutMs);
+        } else if (child instanceof Child.BulkheadTest
+                || (child instanceof Child.CounterTest test && !owner.hasVariable(test.counter.variable))
+                || (child instanceof Child.AttributeTest attribute && !owner.hasVariable(attribute.variable))) {
+            run = FALSE;
+        } else {
+            run = deriveChild(child, site, 0, startMs);
+        }
+        borrower = outerBorrower;
         return run;
     }
 
@@ -170,7 +229,9 @@ public final class Deriver {
             long stageEndMs = stageStartMs;
             for (Child child : state.children) {
                 long offsetMs = stageStartMs + child.spec.offsetMs();
-                Derivation run = deriveChild(child, site, state.extendContext(context), startMs + offsetMs);
+                Derivation run = borrower != null || (hypothesis != null && !rule.hasChild(child))
+                        ? deriveBorrowedChild(rule, child, site, startMs + offsetMs)
+                        : deriveChild(child, site, state.extendContext(context), startMs + offsetMs);
                 stepStack.add(new Derivation.Step(child, state, offsetMs, run));
                 stageEndMs = Math.max(stageEndMs, offsetMs + run.durationMs);
                 if (run.result != Derivation.UNKNOWN) {
@@ -183,7 +244,7 @@ public final class Deriver {
             if (successor == null && ended && hypothesis == null) {
                 hypothesis = new Derivation.Hypothesis(state.getHypothesisKey(guard), rule, stageEndMs);
                 long stateKey = Keys.getStateKey(state.key, guard);
-                if (graph.findPrefix(stateKey) != null) {
+                if (borrower == null && graph.findPrefix(stateKey) != null) {
                     return followPrefixes(firstStep, stateKey, hypothesis, site, context, startMs);
                 }
             }
@@ -245,7 +306,7 @@ public final class Deriver {
                 new Derivation.Hypothesis(reached.key(), reached.rule(), Math.min(unknownFromMs, stageStartMs)));
     }
 
-    /** A branch that nobody has seen to start is a hypothesis. It never ends, and the others may still decide. */
+    /** A branch that nobody has seen to start is a hypothesis. Unless it is guessed it never ends, and the others may still decide. */
     private Derivation deriveRace(State race, SpanKind.Race kind, Site site, long context, long startMs) {
         int firstStep = stepStack.size();
         RaceTally tally = new RaceTally(kind);
@@ -256,15 +317,22 @@ public final class Deriver {
             }
             long guard = RaceTally.getGuard(branch.name());
             State state = race.getSuccessor(guard);
-            if (state == null) {
-                tally.addBranch(branch, null, 0);
-                if (hypothesis == null) {
-                    hypothesis = new Derivation.Hypothesis(race.getHypothesisKey(guard), race.rule, branch.offsetMs());
-                }
+            if (state == null && hypothesis == null) {
+                hypothesis = new Derivation.Hypothesis(race.getHypothesisKey(guard), race.rule, branch.offsetMs());
+            }
+            boolean guesses = state == null && atHypothesis == AtHypothesis.GUESS;
+            Child child =
+                    guesses ? graph.getGuesser().findBranch(race, guard) : state == null ? null : state.children[0];
+            if (child == null) {
+                tally.addBranch(
+                        branch,
+                        guesses && kind.successes().contains(Results.OK) ? Results.OK : null,
+                        branch.offsetMs() + 1);
             } else {
-                Derivation run =
-                        deriveChild(state.children[0], site, state.extendContext(context), startMs + branch.offsetMs());
-                stepStack.add(new Derivation.Step(state.children[0], state, branch.offsetMs(), run));
+                Derivation run = state == null || borrower != null
+                        ? deriveBorrowedChild(race.rule, child, site, startMs + branch.offsetMs())
+                        : deriveChild(child, site, state.extendContext(context), startMs + branch.offsetMs());
+                stepStack.add(new Derivation.Step(child, state == null ? race : state, branch.offsetMs(), run));
                 String result = run.result == Derivation.UNKNOWN
                         ? null
                         : graph.getResults().getName(run.result);

@@ -164,7 +164,7 @@ public final class LineageGraph {
         return actionKeysByState.get(stateKey);
     }
 
-    SuccessorGuesser getGuesser() {
+    public SuccessorGuesser getGuesser() {
         // Threads that race compute equal values.
         SuccessorGuesser current = guesser;
         if (current == null) {

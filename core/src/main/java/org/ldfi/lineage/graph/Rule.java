@@ -89,6 +89,15 @@ public final class Rule {
                 .toList();
     }
 
+    /** Returns a key that is equal for the rules that the target promises to behave alike. */
+    public long getBehaviorKey() {
+        return endpointKey == 0 ? key : endpointKey;
+    }
+
+    boolean hasChild(Child child) {
+        return child.index < children.size() && children.get(child.index) == child;
+    }
+
     /** Returns whether {@code variable} occurs in this rule or below it. */
     public boolean hasVariable(int variable) {
         return Bits.get(variables, variable);

@@ -228,12 +228,16 @@ public final class Scenario {
         return IntArrayList.toList(attributeVariables.intStream().filter(this::isUndecided));
     }
 
-    /** Returns a hash of all that a derivation of {@code rule} at {@code site} reads, apart from counters and mid-run crashes. It is 0 if that is nothing. */
-    public long hashInjections(Rule rule, Site site, long context) {
+    /**
+     * Returns a hash of all that a derivation of {@code rule} at {@code site} reads, apart from counters and mid-run crashes. It is 0 if that is nothing.
+     *
+     * @param rpcNameMask covers the attempts that the derivation may start, as {@link Rule#rpcNameMask} does
+     */
+    long hashInjections(Rule rule, Site site, long context, long rpcNameMask) {
         long hash = on.hashMembers(rule);
         for (int index = 0; index < site.injectedChildren.size(); index++) {
             Site child = site.injectedChildren.get(index);
-            hash += (rule.rpcNameMask >> child.nameId & 1) * child.injectedHash;
+            hash += (rpcNameMask >> child.nameId & 1) * child.injectedHash;
         }
         return rule.contextual ? Keys.combine(hash, context) : hash;
     }

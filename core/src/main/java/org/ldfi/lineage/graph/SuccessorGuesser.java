@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +15,12 @@ import org.ldfi.model.Results;
 /**
  * Guesses the state that follows a hypothesis, for one revision of a graph. It is thread-safe.
  *
- * <p>A service runs the same code under many inputs, and each input has its own rules. States of the same service with the
- * same span names and the same history of results are <em>analogous</em>, and usually have the same action. Guesses only
- * guide the planning of experiments; no conclusion rests on one.
+ * <p>A service runs the same code under many inputs, and each input has its own rules. States of the same endpoint, or else service,
+ * with the same span names and the same history of results are <em>analogous</em>, and usually have the same action. A guessed state
+ * <em>borrows</em> the children that its own rule has never started from the analogous one. Guesses only guide the planning of experiments;
+ * no conclusion rests on one.
  */
-final class SuccessorGuesser {
+public final class SuccessorGuesser {
     /** The results that handlers commonly treat alike. The last is a convention of targets, not of the protocol. */
     private static final List<String> FAILURE_NAMES = List.of(Results.TIMEOUT, Results.UNAVAILABLE, "error");
 
@@ -34,6 +34,11 @@ final class SuccessorGuesser {
     private final Long2LongMap analogyKeysByState = new Long2LongOpenHashMap();
     private final Long2ObjectMap<State> examplesByAnalogyKey = new Long2ObjectOpenHashMap<>();
     private final Map<Long, Guess> guessesByState = new ConcurrentHashMap<>();
+    private final Map<Rule, Long> usualDurationsMs = new ConcurrentHashMap<>();
+
+    /** By {@link Rule#index}, the union of the {@link Rule#rpcNameMask}s of the analogous rules. */
+    private final long[] rpcNameMasks;
+
     private boolean hasBranch;
 
     SuccessorGuesser(LineageGraph graph) {
@@ -42,13 +47,77 @@ final class SuccessorGuesser {
                 .mapToInt(results::getId)
                 .filter(id -> id >= 0)
                 .toArray();
+        long[] analogyKeys = graph.getRules().stream()
+                .mapToLong(SuccessorGuesser::computeAnalogyKey)
+                .toArray();
+        Long2LongMap masksByAnalogyKey = new Long2LongOpenHashMap();
         for (Rule rule : graph.getRules()) {
+            masksByAnalogyKey.mergeLong(analogyKeys[rule.index], rule.rpcNameMask, (left, right) -> left | right);
             if (rule.initialState != null && !rule.isOpaque()) {
-                indexState(
-                        rule.initialState,
-                        Keys.combine(Keys.hashText(rule.getService()), Keys.hashText(rule.pathPrefix)));
+                indexState(rule.initialState, analogyKeys[rule.index]);
             }
         }
+        rpcNameMasks = Arrays.stream(analogyKeys).map(masksByAnalogyKey::get).toArray();
+    }
+
+    private static long computeAnalogyKey(Rule rule) {
+        return rule.endpointKey != 0
+                ? rule.endpointKey
+                : Keys.combine(Keys.hashText(rule.getService()), Keys.hashText(rule.pathPrefix));
+    }
+
+    /** Returns the {@link Rule#rpcNameMask} of {@code rule} with the attempts that it may borrow. */
+    long getRpcNameMask(Rule rule) {
+        return rpcNameMasks[rule.index];
+    }
+
+    /** Returns an analogous rule that has run, or null. */
+    @Nullable
+    Rule findExample(Rule rule) {
+        State example = examplesByAnalogyKey.get(computeAnalogyKey(rule));
+        return example == null ? null : example.rule;
+    }
+
+    /** Returns the child of the branch {@code guard} in a race that is analogous to {@code race}, or null. */
+    @Nullable
+    Child findBranch(State race, long guard) {
+        State example = examplesByAnalogyKey.get(Keys.combine(analogyKeysByState.get(race.key), guard));
+        return example == null ? null : example.children[0];
+    }
+
+    /** Returns whether a run has shown what follows a timeout of the only child of a state that is analogous to {@code state}. */
+    public boolean hasObservedTimeout(State state) {
+        Guess guess = analogyKeysByState.containsKey(state.key) ? null : findGuess(state);
+        long sourceKey = guess == null ? analogyKeysByState.get(state.key) : guess.analogyKey();
+        return examplesByAnalogyKey.containsKey(
+                Keys.combine(sourceKey, results.getGuardTerm(state.children[0], ResultTable.TIMEOUT)));
+    }
+
+    /** Estimates the duration of {@code child} from the first alternative of each state. */
+    long estimateDurationMs(Child child) {
+        if (child instanceof Child.Rpc rpc) {
+            return Math.min(rpc.kind.timeoutMs(), 2L * rpc.kind.latencyMs() + estimateDurationMs(rpc.handler));
+        } else if (child instanceof Child.Deadline deadline) {
+            return Math.min(deadline.timeoutMs, estimateDurationMs(deadline.operand));
+        }
+        return child instanceof Child.Internal internal ? estimateDurationMs(internal.rule) : 0;
+    }
+
+    private long estimateDurationMs(Rule rule) {
+        Long knownMs = usualDurationsMs.get(rule);
+        if (knownMs != null) {
+            return knownMs;
+        }
+        long durationMs = 0;
+        for (State state = rule.initialState; state != null; state = state.getFirstSuccessor()) {
+            long stageMs = state.action instanceof Action.End end ? end.tailMs() : 0;
+            for (Child child : state.children) {
+                stageMs = Math.max(stageMs, child.spec.offsetMs() + estimateDurationMs(child));
+            }
+            durationMs += stageMs;
+        }
+        usualDurationsMs.put(rule, durationMs);
+        return durationMs;
     }
 
     private void indexState(State state, long analogyKey) {
@@ -128,26 +197,14 @@ final class SuccessorGuesser {
         return Arrays.stream(failures).anyMatch(failure -> failure == result);
     }
 
-    /** Returns the action of {@code example} as a state of {@code rule}. Children that the rule has never started are skipped. */
+    /** Returns the action of {@code example} as a state of {@code rule}. */
     private static State copyState(State example, Rule rule, long key) {
-        State state = example;
-        while (true) {
-            Child[] children = Arrays.stream(state.children)
-                    .map(child -> findChild(rule, child.spec.name()))
-                    .filter(Objects::nonNull)
-                    .toArray(Child[]::new);
-            State next = state.getFirstSuccessor();
-            if (children.length == state.children.length || next == null) {
-                return new State(key, rule, state.action, children, state.result);
-            }
-            state = next;
-        }
-    }
-
-    private static @Nullable Child findChild(Rule rule, String name) {
-        return rule.children.stream()
-                .filter(child -> child.spec.name().equals(name))
-                .findFirst()
-                .orElse(null);
+        Child[] children = Arrays.stream(example.children)
+                .map(child -> rule.children.stream()
+                        .filter(own -> own.spec.name().equals(child.spec.name()))
+                        .findFirst()
+                        .orElse(child))
+                .toArray(Child[]::new);
+        return new State(key, rule, example.action, children, example.result);
     }
 }

@@ -100,7 +100,7 @@ final class ProbePlanner {
             }
         }
         addWarmScripts(proposals, answer);
-        float spanLimit = Math.max(MIN_SPAN_LIMIT, Packer.MAX_SPAN_GROWTH * workspace.predictRun(0).spanCount);
+        float spanLimit = Math.max(MIN_SPAN_LIMIT, PackBuilder.MAX_SPAN_GROWTH * workspace.predictRun(0).spanCount);
         long limitMs = chooseDurationLimitMs();
         float spanCount = Float.POSITIVE_INFINITY;
         long durationMs = 0;

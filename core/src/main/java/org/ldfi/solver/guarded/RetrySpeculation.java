@@ -1,9 +1,9 @@
 package org.ldfi.solver.guarded;
 
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -11,10 +11,10 @@ import java.util.regex.Pattern;
 import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.ResultTable;
-import org.ldfi.lineage.graph.Rule;
-import org.ldfi.lineage.graph.Site;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
+import org.ldfi.solver.guarded.HandlerRuns.Attempt;
+import org.ldfi.solver.guarded.HandlerRuns.HandlerRun;
 import org.ldfi.solver.guarded.proto.Job;
 
 /**
@@ -22,64 +22,61 @@ import org.ldfi.solver.guarded.proto.Job;
  * which would take a round for each. A fault on an attempt that is never made has no effect.
  */
 final class RetrySpeculation {
-    /** A round waits for its slowest run. Retries with a longer timeout are shown by crashes, which take no time. */
+    /** A round waits for its slowest run. Retries with a longer timeout may together only double the time of their pack. */
     static final long MAX_TIMEOUT_MS = 1000;
 
     private static final Pattern NUMBERED_NAME = Pattern.compile("(.*@)([0-9]{1,6})", Pattern.DOTALL);
 
     private final Workspace workspace;
+    private final HandlerRuns handlerRuns;
     private final Predicate<Fault> isInScope;
-    private final Packer.Pack pack;
-    private final int lastNumber;
-    private final List<Fault> faults = new ArrayList<>();
+    private final int size;
+    private final Set<Fault> faults = new LinkedHashSet<>();
+    private long spareMs;
 
-    private RetrySpeculation(Workspace workspace, Packer.Pack pack, Job job) {
+    private RetrySpeculation(Workspace workspace, HandlerRuns handlerRuns, int size, long spareMs) {
         this.workspace = workspace;
-        this.pack = pack;
-        // The attempt after the last that the job's faults can drop shows how the call fails.
-        lastNumber = job.getSize() + 1;
+        this.handlerRuns = handlerRuns;
+        this.size = size;
+        this.spareMs = spareMs;
         isInScope = workspace.options.filter().toPredicate();
     }
 
     /** Returns faults on the unobserved retries that may follow the claims of {@code pack}. */
-    static List<Fault> listFaults(Workspace workspace, Packer.Pack pack, Job job) {
-        RetrySpeculation speculation = new RetrySpeculation(workspace, pack, job);
+    static List<Fault> listFaults(Workspace workspace, HandlerRuns handlerRuns, Packer.Pack pack, Job job) {
         workspace.scenario.replaceInjected(pack.faults);
-        speculation.visitRun(workspace.predictRun(pack.classIndex), workspace.sites.getRoot());
+        Derivation run = workspace.predictRun(pack.classIndex);
+        RetrySpeculation speculation =
+                new RetrySpeculation(workspace, handlerRuns, job.getSize(), run.measureExtentMs());
+        pack.claims
+                .longStream()
+                .sorted()
+                .mapToObj(key -> handlerRuns.findHypothesis(run, key))
+                .filter(Objects::nonNull)
+                .forEach(speculation::addRetries);
         workspace.scenario.replaceInjected(IntList.of());
-        return speculation.faults;
+        speculation.faults.removeAll(workspace.sites.toFaultSet(pack.faults).faults());
+        return List.copyOf(speculation.faults);
     }
 
-    private void visitRun(Derivation run, Site site) {
-        for (Derivation.Step step : run.steps) {
-            Site inner = step.child() instanceof Child.Rpc rpc ? workspace.sites.getChild(site, rpc.nameId) : site;
-            if (step.run().undetermined) {
-                visitRun(step.run(), inner);
-            }
-            if (run.hypothesis != null
-                    && step.child() instanceof Child.Rpc rpc
-                    && step.run().result == ResultTable.TIMEOUT
-                    && pack.claims.contains(run.hypothesis.key())) {
-                addRetries(run.hypothesis.rule().getHandler(), rpc, inner);
+    private void addRetries(HandlerRun caller) {
+        for (Attempt attempt : handlerRuns.listAttempts(caller)) {
+            Matcher name = NUMBERED_NAME.matcher(attempt.getName());
+            if (attempt.mayBeRetried() && attempt.result() == ResultTable.TIMEOUT && name.matches()) {
+                addRetries(caller, attempt.rpc(), name.group(1), Integer.parseInt(name.group(2)));
             }
         }
     }
 
-    private void addRetries(Rule handler, Child.Rpc attempt, Site site) {
-        Matcher name = NUMBERED_NAME.matcher(attempt.spec.name());
-        if (!name.matches() || attempt.kind.timeoutMs() > MAX_TIMEOUT_MS) {
-            return;
-        }
-        Set<String> knownNames = new HashSet<>();
-        handler.children.forEach(child -> HandlerScripts.visitAttempts(child, rpc -> knownNames.add(rpc.spec.name())));
-        String path = workspace.sites.formatPath(site);
-        String callPath = path.substring(0, path.length() - name.group(2).length());
-        for (int number = Integer.parseInt(name.group(2)) + 1;
-                number <= lastNumber && !knownNames.contains(name.group(1) + number);
+    private void addRetries(HandlerRun caller, Child.Rpc attempt, String prefix, int attemptNumber) {
+        String path = workspace.sites.formatPath(caller.site());
+        long costMs = attempt.kind.timeoutMs() > MAX_TIMEOUT_MS ? attempt.kind.timeoutMs() : 0;
+        for (int number = attemptNumber + 1;
+                number <= size && costMs <= spareMs && !handlerRuns.hasAttempt(caller.handler(), prefix + number);
                 number++) {
-            Fault fault = new Fault(FaultKind.DROP_REQUEST, callPath + number);
-            if (isInScope.test(fault)) {
-                faults.add(fault);
+            Fault fault = new Fault(FaultKind.DROP_REQUEST, (path.isEmpty() ? "" : path + "/") + prefix + number);
+            if (isInScope.test(fault) && faults.add(fault)) {
+                spareMs -= costMs;
             }
         }
     }
