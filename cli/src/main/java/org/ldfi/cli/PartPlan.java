@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.importer.MeshAssumptions;
 import org.ldfi.mesh.CampaignPart;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.PartSelection;
@@ -49,11 +50,15 @@ record PartPlan(String sourceName, List<Search> searches, List<ScopeLimit> limit
         List<Search> emptySearches = new ArrayList<>();
         Set<String> usedNames = new HashSet<>();
         Map<@Nullable String, TargetSpec.MeshText> specsByFlow = new HashMap<>();
+        MeshAssumptions assumptions = new MeshAssumptions(file.text());
         for (CampaignPart part : parts) {
             TargetSpec.MeshText spec = specsByFlow.computeIfAbsent(
                     part.getFlowName(),
                     name -> new TargetSpec.MeshText(
-                            file.sourceName(), MeshFile.formatJson(part.mesh()), null, file.serviceDelayMs()));
+                            file.sourceName(),
+                            MeshFile.formatJson(part.mesh()) + assumptions.formatComments(part.mesh()),
+                            null,
+                            file.serviceDelayMs()));
             try (TargetFactory factory = spec.createFactory()) {
                 Search search = new Search(
                         createPart(part, usedNames),
@@ -82,6 +87,7 @@ record PartPlan(String sourceName, List<Search> searches, List<ScopeLimit> limit
         }
 
         List<ScopeLimit> limits = new ArrayList<>(file.parseDocument().listLimits(parts));
+        MeshFile.findImportLimit(file.text()).ifPresent(limit -> limits.add(0, limit));
         limits.addAll(file.parseDocument().listUncalledEndpointLimits());
         if (!emptySearches.isEmpty()) {
             List<String> names =

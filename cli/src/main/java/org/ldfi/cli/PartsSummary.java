@@ -57,6 +57,7 @@ public final class PartsSummary {
         PartsResult.Example example = problem.example();
         printField("finding", example.findingId() + " in " + example.part(), out);
         printField("faults", example.faults().toString(), out);
+        ResultSummary.printAssumptions(example.assumptions(), out);
         printField(
                 "replay",
                 Formats.formatShortCommand("replay", directory.resolvePart(example.part())) + " " + example.findingId(),

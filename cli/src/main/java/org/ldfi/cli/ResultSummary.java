@@ -44,6 +44,7 @@ public final class ResultSummary {
                             ? List.of(finding.faults().toString())
                             : finding.faults().getIds(),
                     out);
+            printAssumptions(report.getFirstEntry(problem).diagnosis().assumptions(), out);
             printField("replay", Formats.formatShortCommand("replay", directory) + " " + finding.id(), out);
             out.println();
         }
@@ -68,6 +69,18 @@ public final class ResultSummary {
                         formatCount(result.scope().requestCount(), "request"),
                         formatCount(problem.faultCount(), "fault")),
                 out);
+    }
+
+    static void printAssumptions(List<String> assumptions, PrintWriter out) {
+        if (!assumptions.isEmpty()) {
+            printField(
+                    "assumed",
+                    wrapText(assumptions.get(0)
+                            + (assumptions.size() == 1
+                                    ? ""
+                                    : ", and " + (assumptions.size() - 1) + " more that replay lists")),
+                    out);
+        }
     }
 
     static void printHeading(String problemId, String title, String change, PrintWriter out) {

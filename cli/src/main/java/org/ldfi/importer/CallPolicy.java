@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.MeshLimits;
 import org.ldfi.meshfile.YamlNode;
+import org.ldfi.report.text.Formats;
 
 /** The timeouts, retries and limits that one tool applies to a call. The readers of configuration fill it. */
 final class CallPolicy {
@@ -89,6 +90,12 @@ final class CallPolicy {
         limitsByKey.put(limit.stepKey, createValue(limit.createMapping(caller, service, count), limitOrigin));
     }
 
+    String describeRetries() {
+        long timeoutMs = Math.min(attemptTimeoutMs, totalTimeoutMs);
+        return Formats.formatCount(attemptCount, "attempt") + " with "
+                + (timeoutMs == NO_TIMEOUT_MS ? "no timeout" : "a timeout of " + timeoutMs + " ms");
+    }
+
     /** Sets the keys of {@code step}, which has a {@code call}. */
     void applyPolicy(Map<String, Object> step, Collection<String> omissions) {
         long callerTimeoutMs = getNumber(step, "timeout_ms");
@@ -128,7 +135,7 @@ final class CallPolicy {
     private boolean canReplaceRetries(Map<String, Object> step, Collection<String> omissions) {
         long currentCount = getNumber(step, "attempts");
         if (hasTracedAttempts) {
-            boolean hasGivenUp = SourcedValue.ofObserved((int) currentCount).equals(step.get("attempts"));
+            boolean hasGivenUp = step.get("attempts") instanceof SourcedValue attempts && attempts.isObserved();
             if (currentCount > attemptCount || (hasGivenUp && currentCount < attemptCount)) {
                 omissions.add(formatLocation(origin) + " gives " + step.get("call") + " " + attemptCount
                         + " attempts, but the traces show " + currentCount + ", which the mesh has");
@@ -169,7 +176,7 @@ final class CallPolicy {
         }
     }
 
-    private static long getNumber(Map<String, Object> step, String key) {
+    static long getNumber(Map<String, Object> step, String key) {
         return step.get(key) instanceof SourcedValue sourced && sourced.value() instanceof Number number
                 ? number.longValue()
                 : 0;

@@ -33,7 +33,7 @@ final class CallTree {
     }
 
     static List<Handler> findHandlers(List<TraceSpan> spans) {
-        CallTree calls = new CallTree(new TraceTree(spans));
+        CallTree calls = new CallTree(OrphanLinks.buildTree(spans));
         for (TraceSpan root : calls.tree.getRoots()) {
             List<TraceSpan> entries = isClient(root)
                     ? calls.findAttempts(List.of(root), root.service()).stream()

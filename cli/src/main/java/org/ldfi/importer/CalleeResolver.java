@@ -46,8 +46,16 @@ final class CalleeResolver {
         String peer = client.findTag(SpanSummaries.PEER);
         List<String> requestLabel =
                 List.of(client.service(), peer, client.name(), client.findTag(SpanSummaries.REQUEST));
+        // Two callees may serve one path, as an origin and its fallback do.
         return peer.isEmpty()
-                ? List.of(requestLabel)
+                ? List.of(
+                        List.of(
+                                client.service(),
+                                peer,
+                                client.name(),
+                                client.findTag(SpanSummaries.REQUEST),
+                                client.findTag(SpanSummaries.ORIGIN)),
+                        requestLabel)
                 : List.of(requestLabel, List.of(client.service(), peer, client.name(), "", handler.name()));
     }
 

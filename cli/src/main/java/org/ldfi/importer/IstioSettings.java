@@ -9,11 +9,15 @@ import static org.ldfi.importer.ConfigFiles.listItems;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.ldfi.mesh.MeshLimits;
 import org.ldfi.meshfile.YamlNode;
@@ -23,13 +27,24 @@ final class IstioSettings implements CallPolicy.Source {
     private static final int DEFAULT_RETRY_COUNT = 2;
     private static final String DEFAULT_RETRY_ON = "connect-failure,refused-stream,unavailable,cancelled";
 
+    private static final int DEFAULT_CONSECUTIVE_ERROR_COUNT = 5;
+    private static final int DEFAULT_MAX_EJECTION_PERCENT = 10;
+    private static final String ANY_CALLER = "";
+
+    private final Map<String, Map<String, Object>> services;
     private final Set<String> serviceNames;
     private final Collection<String> omissions;
     private final Map<String, List<YamlNode>> routesByService = new TreeMap<>();
-    private final Map<String, YamlNode> trafficPoliciesByService = new TreeMap<>();
+    private final Map<List<String>, YamlNode> trafficPoliciesByCallerAndService = new HashMap<>();
+    private final Map<CallerRoute, List<YamlNode>> routesByCaller = new HashMap<>();
+    private final Set<YamlNode> appliedRoutes = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    IstioSettings(List<YamlNode> resources, Set<String> serviceNames, Collection<String> omissions) {
-        this.serviceNames = serviceNames;
+    /** What the routes that name a traced service in {@code sourceLabels} select. */
+    private record CallerRoute(String caller, String host, String uri) {}
+
+    IstioSettings(List<YamlNode> resources, Map<String, Map<String, Object>> services, Collection<String> omissions) {
+        this.services = services;
+        this.serviceNames = services.keySet();
         this.omissions = omissions;
         for (YamlNode resource : resources) {
             if (ConfigFiles.hasKind(resource, "VirtualService")) {
@@ -47,18 +62,26 @@ final class IstioSettings implements CallPolicy.Source {
             omissions.add(formatLocation(resource) + ": this DestinationRule is for no traced service");
             return;
         }
+        Optional<YamlNode> selector = findNode(resource, "spec", "workloadSelector", "matchLabels");
+        Optional<String> caller = selector.isEmpty()
+                ? Optional.of(ANY_CALLER)
+                : findText(selector.get(), "app").map(MeshNames::formatName).filter(serviceNames::contains);
+        if (caller.isEmpty()) {
+            omissions.add(formatLocation(resource)
+                    + ": the 'workloadSelector' of this DestinationRule has no traced service as its 'app'");
+            return;
+        }
         listItems(resource, "spec", "subsets").stream()
                 .flatMap(subset -> findNode(subset, "trafficPolicy").stream())
                 .forEach(node -> omissions.add(formatLocation(node) + ": a subset's 'trafficPolicy' is not imported"));
         findNode(resource, "spec", "trafficPolicy").ifPresent(trafficPolicy -> {
-            trafficPoliciesByService.put(service, trafficPolicy);
+            trafficPoliciesByCallerAndService.put(List.of(caller.get(), service), trafficPolicy);
             ConfigFiles.reportKeys(
                     trafficPolicy,
                     omissions,
-                    "outlierDetection",
+                    "outlierDetection.failurePercentageThreshold",
                     "portLevelSettings",
-                    "connectionPool.tcp",
-                    "connectionPool.http.http1MaxPendingRequests");
+                    "connectionPool.tcp.connectTimeout");
         });
     }
 
@@ -66,17 +89,19 @@ final class IstioSettings implements CallPolicy.Source {
         List<String> gateways = listItems(resource, "spec", "gateways").stream()
                 .map(YamlNode::asString)
                 .toList();
-        List<String> services = listItems(resource, "spec", "hosts").stream()
+        List<String> hostServices = listItems(resource, "spec", "hosts").stream()
                 .map(host -> MeshNames.formatHostName(host.asString()))
                 .filter(serviceNames::contains)
                 .toList();
-        if (services.isEmpty() || !(gateways.isEmpty() || gateways.contains("mesh"))) {
+        listItems(resource, "spec", "hosts")
+                .forEach(host -> addCallerRoutes(resource, MeshNames.formatHostName(host.asString())));
+        if (hostServices.isEmpty() || !(gateways.isEmpty() || gateways.contains("mesh"))) {
             omissions.add(
                     formatLocation(resource) + ": this VirtualService is for a gateway, or for no traced service");
             return;
         }
         for (YamlNode route : listItems(resource, "spec", "http")) {
-            services.forEach(service -> routesByService
+            hostServices.forEach(service -> routesByService
                     .computeIfAbsent(service, key -> new ArrayList<>())
                     .add(route));
             Stream.of("fault", "mirror", "mirrors", "delegate")
@@ -86,16 +111,57 @@ final class IstioSettings implements CallPolicy.Source {
         }
     }
 
+    private void addCallerRoutes(YamlNode resource, String host) {
+        for (YamlNode route : listItems(resource, "spec", "http")) {
+            for (YamlNode match : listItems(route, "match")) {
+                findSourceService(match)
+                        .ifPresent(caller -> routesByCaller
+                                .computeIfAbsent(
+                                        new CallerRoute(
+                                                caller,
+                                                host,
+                                                findUri(match)
+                                                        .map(MeshNames::formatName)
+                                                        .orElse("")),
+                                        key -> new ArrayList<>())
+                                .add(route));
+            }
+        }
+    }
+
+    /**
+     * Returns the settings of the routes that name a traced caller and apply to none of its calls, by a text that starts with that caller.
+     * Such a route is often that of a fallback which no trace has exercised.
+     */
+    Map<String, String> describeUnusedRoutes() {
+        Map<String, String> settingsByRoute = new TreeMap<>();
+        routesByCaller.forEach((key, routes) -> {
+            if (routes.stream().noneMatch(appliedRoutes::contains)) {
+                settingsByRoute.put(
+                        key.caller() + ": no trace uses its route to " + key.host()
+                                + (key.uri().isEmpty() ? "" : "." + key.uri()) + ", which has ",
+                        routes.stream()
+                                .map(route -> readRoute(route, false).describeRetries())
+                                .sorted()
+                                .distinct()
+                                .collect(Collectors.joining(" or ")));
+            }
+        });
+        return settingsByRoute;
+    }
+
     @Override
     public Optional<CallPolicy> findPolicy(String caller, EndpointId callee) {
         String service = callee.service();
-        Optional<YamlNode> trafficPolicy = Optional.ofNullable(trafficPoliciesByService.get(service));
+        Optional<YamlNode> trafficPolicy = Optional.ofNullable(trafficPoliciesByCallerAndService.getOrDefault(
+                List.of(caller, service), trafficPoliciesByCallerAndService.get(List.of(ANY_CALLER, service))));
         boolean isHashed = trafficPolicy
                 .flatMap(node -> findNode(node, "loadBalancer", "consistentHash"))
                 .isPresent();
-        List<CallPolicy> candidates = selectByUri(listMatchingRoutes(caller, service), callee.name()).stream()
-                .map(route -> readRoute(route, isHashed))
-                .toList();
+        List<YamlNode> routes = selectByUri(listMatchingRoutes(caller, service), callee.name());
+        appliedRoutes.addAll(routes);
+        List<CallPolicy> candidates =
+                routes.stream().map(route -> readRoute(route, isHashed)).toList();
         Optional<CallPolicy> policy =
                 CallPolicy.mergeRoutes(candidates, service, omissions).or(() -> trafficPolicy.map(CallPolicy::new));
         trafficPolicy.ifPresent(node -> addLimits(policy.orElseThrow(), node, caller, service));
@@ -195,8 +261,64 @@ final class IstioSettings implements CallPolicy.Source {
                     policy.addLimit(CallLimit.RETRY_BUDGET, caller, service, count, trafficPolicy);
                     omissions.add(CallLimit.describeConcurrentBudget(trafficPolicy));
                 });
-        findInteger(trafficPolicy, "connectionPool", "http", "http2MaxRequests")
-                .filter(count -> count > 0)
+        findMaxCallCount(trafficPolicy)
                 .ifPresent(count -> policy.addLimit(CallLimit.BULKHEAD, caller, service, count, trafficPolicy));
+        findNode(trafficPolicy, "outlierDetection")
+                .ifPresent(detection -> countEjectingFailures(detection, service)
+                        .ifPresent(count ->
+                                policy.addLimit(CallLimit.CIRCUIT_BREAKER, caller, service, count, detection)));
+    }
+
+    /** Under HTTP/1.1, which is the pessimistic case, a connection carries one call, and the others wait in the queue. */
+    private Optional<Integer> findMaxCallCount(YamlNode trafficPolicy) {
+        Optional<Integer> connectionCount = findPoolLimit(trafficPolicy, "tcp", "maxConnections");
+        Optional<Integer> pendingCount = findPoolLimit(trafficPolicy, "http", "http1MaxPendingRequests");
+        if (connectionCount.isPresent() || pendingCount.isPresent()) {
+            omissions.add(
+                    formatLocation(trafficPolicy) + ": a call never waits for a connection of the 'connectionPool'");
+        }
+        return Stream.of(
+                        findPoolLimit(trafficPolicy, "http", "http2MaxRequests"),
+                        connectionCount.flatMap(
+                                count -> pendingCount.map(pending -> Math.min(MeshLimits.MAX_NUMBER, count + pending))))
+                .flatMap(Optional::stream)
+                .min(Integer::compare);
+    }
+
+    private static Optional<Integer> findPoolLimit(YamlNode trafficPolicy, String protocol, String key) {
+        return findInteger(trafficPolicy, "connectionPool", protocol, key).filter(count -> count > 0);
+    }
+
+    /**
+     * Returns the fewest failed attempts that eject every replica of {@code service}. Only then does the sidecar refuse a call. Envoy before
+     * 1.28 ejects a further host while fewer than {@code maxEjectionPercent} are ejected, which is the pessimistic rule.
+     */
+    private Optional<Integer> countEjectingFailures(YamlNode detection, String service) {
+        long replicaCount = CallPolicy.getNumber(services.getOrDefault(service, Map.of()), "replicas");
+        int maxPercent = findInteger(detection, "maxEjectionPercent")
+                .filter(percent -> percent > 0)
+                .orElse(DEFAULT_MAX_EJECTION_PERCENT);
+        boolean isSplit = findNode(detection, "splitExternalLocalOriginErrors")
+                .map(YamlNode::asBoolean)
+                .orElse(false);
+        Optional<Integer> failureCount = Stream.of(
+                        findInteger(detection, "consecutive5xxErrors").orElse(DEFAULT_CONSECUTIVE_ERROR_COUNT),
+                        findInteger(detection, "consecutiveGatewayErrors").orElse(0),
+                        findInteger(detection, "consecutiveErrors").orElse(0),
+                        isSplit
+                                ? findInteger(detection, "consecutiveLocalOriginFailures")
+                                        .orElse(DEFAULT_CONSECUTIVE_ERROR_COUNT)
+                                : 0)
+                .filter(count -> count > 0)
+                .min(Integer::compare)
+                // Below minHealthPercent, the sidecar uses the ejected hosts again.
+                .filter(count -> 100 * (replicaCount - 1) < maxPercent * replicaCount
+                        && findInteger(detection, "minHealthPercent").orElse(0) == 0)
+                .map(count -> (int) Math.min(MeshLimits.MAX_NUMBER, count * replicaCount));
+        omissions.add(formatLocation(detection)
+                + (failureCount.isPresent()
+                        ? ": 'outlierDetection' became a 'circuit_breaker' that opens after the fewest failures that eject every replica"
+                        : ": this 'outlierDetection' refuses no call, and its choice of the replica is not imported"));
+        return failureCount;
     }
 }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.commons.lang3.StringUtils;
 import org.ldfi.mesh.Action;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.meshfile.MeshFile;
@@ -43,9 +44,10 @@ public final class MeshChecker {
         List<YamlNode> documents = ConfigFiles.readDocuments(configSources);
         TraceProfile traces = TraceProfiler.readProfile(traceSources);
         Map<String, Object> draft = MeshDrafter.buildMesh(traces, new HashSet<>());
-        MeshConfiguration.applyDocuments(draft, documents, new HashSet<>());
+        Map<String, String> settingsByRoute = MeshConfiguration.applyDocuments(draft, documents, new HashSet<>());
         Map<String, Map<String, Object>> draftedServices = MeshConfiguration.getChildren(draft, "services");
         MeshChecker checker = new MeshChecker(meshText, !configSources.isEmpty());
+        checker.checkUnusedRoutes(meshText.replace("\r", ""), settingsByRoute);
         List<String> fallbacks = new ArrayList<>();
         List<String> untracedEndpoints = new ArrayList<>();
         Set<EndpointId> knownEndpoints = new HashSet<>();
@@ -73,6 +75,17 @@ public final class MeshChecker {
         return new Result(checker.differences, fallbacks, untracedEndpoints, traces.traceCount());
     }
 
+    /** The mesh lacks the calls of these routes, so only its comments hold their earlier settings. */
+    private void checkUnusedRoutes(String meshText, Map<String, String> settingsByRoute) {
+        settingsByRoute.forEach((route, settings) -> {
+            String earlierSettings =
+                    StringUtils.substringBetween(meshText, MeshImporter.OMISSION_PREFIX + route, ".\n");
+            if (earlierSettings != null && !earlierSettings.equals(settings)) {
+                differences.add(route + settings + ", and had " + earlierSettings + " at the import");
+            }
+        });
+    }
+
     private void checkEndpoint(
             EndpointId id, Mesh.Endpoint endpoint, EndpointReplay replay, Map<String, Object> draftedEndpoint) {
         Map<String, Map<String, Object>> draftedSteps = new LinkedHashMap<>();
@@ -81,7 +94,10 @@ public final class MeshChecker {
                 .forEach(root -> root.visitSteps(step -> {
                     if (step.action() instanceof Action.Call call) {
                         values.compareCall(
-                                id + ": " + step.name(), step, call, draftedSteps.getOrDefault(step.name(), Map.of()));
+                                MeshComments.formatSubject(id.toString(), String.valueOf(step.name())),
+                                step,
+                                call,
+                                draftedSteps.getOrDefault(step.name(), Map.of()));
                     }
                 }));
         replay.listDifferences(

@@ -19,11 +19,15 @@ import org.ldfi.meshfile.YamlNode;
 final class MeshConfiguration {
     private MeshConfiguration() {}
 
-    static void applyDocuments(Map<String, Object> mesh, List<YamlNode> documents, Collection<String> omissions) {
+    /** Returns the {@linkplain IstioSettings#describeUnusedRoutes unused routes}, which are among the {@code omissions} too. */
+    static Map<String, String> applyDocuments(
+            Map<String, Object> mesh, List<YamlNode> documents, Collection<String> omissions) {
         Map<String, Map<String, Object>> services = getChildren(mesh, "services");
         KubernetesSettings.applyWorkloads(documents, services, omissions);
         ZonePlacement.addDefaultZone(mesh);
-        List<CallPolicy.Source> sources = listSources(documents, services, omissions);
+        IstioSettings istio = new IstioSettings(documents, services, omissions);
+        List<CallPolicy.Source> sources = new ArrayList<>(listSources(documents, services, omissions));
+        sources.add(istio);
         services.forEach((caller, service) -> {
             Stream<Map<String, Object>> steps = getChildren(service, "endpoints").values().stream()
                     .flatMap(endpoint -> {
@@ -37,9 +41,12 @@ final class MeshConfiguration {
                         .ifPresent(policy -> policy.applyPolicy(step, omissions)));
             });
         });
+        Map<String, String> settingsByRoute = istio.describeUnusedRoutes();
+        settingsByRoute.forEach((route, settings) -> omissions.add(route + settings));
+        return settingsByRoute;
     }
 
-    /** Returns the sources in the order in which a request passes them. */
+    /** Returns the sources before the sidecar, in the order in which a request passes them. */
     private static List<CallPolicy.Source> listSources(
             List<YamlNode> documents, Map<String, Map<String, Object>> services, Collection<String> omissions) {
         Set<String> endpointNames = services.values().stream()
@@ -60,7 +67,6 @@ final class MeshConfiguration {
                         + ": this is no configuration of Kubernetes, Istio, Envoy, gRPC or Resilience4j");
             }
         }
-        proxies.add(new IstioSettings(documents, services.keySet(), omissions));
         return Stream.of(applications, channels, proxies).flatMap(List::stream).toList();
     }
 

@@ -25,6 +25,8 @@ public final class MeshImporter {
     public record Result(
             String text, MeshDocument document, long traceCount, long assumedCount, List<String> omissions) {}
 
+    static final String OMISSION_PREFIX = "# Not expressed: ";
+
     private MeshImporter() {}
 
     /** Returns whether {@code text} is as an import wrote it, apart from its line ends. */
@@ -56,7 +58,7 @@ public final class MeshImporter {
         String content =
                 "# Calls and their order are observed. An assumed value is the pessimistic one. Put corrections into an --overrides file.\n"
                         + omissions.stream()
-                                .map(omission -> "# Not expressed: " + omission + ".\n")
+                                .map(omission -> OMISSION_PREFIX + omission + ".\n")
                                 .collect(Collectors.joining())
                         + body;
         String text = formatFirstLine(content) + content;
@@ -66,7 +68,8 @@ public final class MeshImporter {
                         text, overridesFile == null ? "the imported mesh" : "the imported mesh with " + overridesFile),
                 traces.traceCount(),
                 body.lines()
-                        .filter(line -> line.endsWith("# " + SourcedValue.ASSUMED))
+                        .filter(line -> line.endsWith("# " + SourcedValue.ASSUMED)
+                                || line.contains("; " + SourcedValue.ASSUMED))
                         .count(),
                 List.copyOf(omissions));
     }

@@ -48,7 +48,14 @@ enum SpanOutcome {
         if (Strings.CS.containsAny(cause, "timeout", "timed out", "timedout", "deadline")) {
             return TIMEOUT;
         }
-        return Strings.CS.containsAny(cause, "connect", "refused", "unavailable", "econn") ? UNAVAILABLE : ERROR;
+        // An HTTP client without a status got no answer, so its connection has failed, whatever the exception is
+        // called.
+        boolean isUnanswered = span.kind() == TraceSpan.Kind.CLIENT
+                && !span.findTag("http.request.method", "http.method").isEmpty()
+                && span.findTag("http.response.status_code", "http.status_code").isEmpty();
+        return isUnanswered || Strings.CS.containsAny(cause, "connect", "refused", "unavailable", "econn")
+                ? UNAVAILABLE
+                : ERROR;
     }
 
     /** A caller handles the status 503 in other code than a refused connection, unless Envoy's flags show that it stands for one. */

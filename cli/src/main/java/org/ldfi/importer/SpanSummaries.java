@@ -19,8 +19,10 @@ import org.ldfi.model.Credentials;
 final class SpanSummaries {
     /** The callee that a client names. */
     static final String PEER = "peer";
-    /** A hash of what a client asks for, which is equal in its retries. */
+    /** A hash of the path without its ids, or of the RPC method. It is equal in a client, its retries and its server, and absent without either. */
     static final String REQUEST = "request";
+    /** A hash of the host and port that a client calls. */
+    static final String ORIGIN = "origin";
     /** Present if the client marks the attempt as a retry or a hedged attempt. */
     static final String RESENT = "resent";
     /** The name of a {@link SpanOutcome}. */
@@ -32,7 +34,7 @@ final class SpanSummaries {
     private static final int MAX_TEXT_LENGTH = 500;
     private static final Set<String> SQL_VERBS =
             Set.of("select", "insert", "update", "delete", "merge", "call", "commit");
-    private static final Pattern URL = Pattern.compile("(?:\\w++://([^/?#]*+))?([^?#]*+).*", Pattern.DOTALL);
+    private static final Pattern URL_ORIGIN = Pattern.compile("\\w++://([^/?#]*+)");
     private static final Pattern ID =
             Pattern.compile("(?<![^/ ])(?!v\\d{1,2}(?![^/ ]))(?=[^/ ]*(?:@|\\d\\d|\\d\\p{Alpha}++\\d)|\\d)[^/ ]++");
     /** Captures the text up to the first segment of a path that is no prefix of an API. Later segments may be personal values. */
@@ -53,6 +55,7 @@ final class SpanSummaries {
 
     private final Map<String, String> namesByRoute = new HashMap<>();
     private final Map<String, String> namesBySpanName = new HashMap<>();
+    private final Map<String, String> segmentsWithoutIds = new HashMap<>();
     private final Map<String, String> peersByAddress = new HashMap<>();
     private final Map<String, String> attributeKeysByTag = new HashMap<>();
 
@@ -60,22 +63,26 @@ final class SpanSummaries {
         Map<String, String> tags = new HashMap<>();
         Kind kind = span.isQuery() && !span.isMessaging() ? Kind.CLIENT : span.kind();
         tags.put(OUTCOME, SpanOutcome.classifySpan(span).name());
+        String url = StringUtils.left(
+                span.findTag("url.full", "http.url", "url.path", "http.target", "http.path"), MAX_TEXT_LENGTH);
+        Matcher origin = URL_ORIGIN.matcher(url);
+        boolean hasOrigin = origin.lookingAt();
+        String request = url.isEmpty() ? span.findRpcMethod() : url.substring(hasOrigin ? origin.end() : 0);
+        if (!request.isEmpty()) {
+            tags.put(REQUEST, Integer.toString(hashPath(request)));
+        }
         if (kind == Kind.CLIENT && span.isEmbeddedQuery()) {
             kind = Kind.INTERNAL;
         } else if (kind == Kind.CLIENT || kind == Kind.PRODUCER) {
-            Matcher url = URL.matcher(StringUtils.left(
-                    span.findTag("url.full", "http.url", "url.path", "http.target", "http.path"), MAX_TEXT_LENGTH));
             if (!List.of("", "0")
                     .contains(
                             span.findTag("http.request.resend_count", "http.resend_count", "previous-rpc-attempts"))) {
                 tags.put(RESENT, "true");
             }
-            boolean isUrl = url.matches();
-            tags.put(PEER, findPeer(span, isUrl && url.group(1) != null ? "http://" + url.group(1) : ""));
-            tags.put(
-                    REQUEST,
-                    Integer.toString(
-                            isUrl ? ID.matcher(url.group(2)).replaceAll("").hashCode() : 0));
+            tags.put(PEER, findPeer(span, hasOrigin ? "http://" + origin.group(1) : ""));
+            if (hasOrigin) {
+                tags.put(ORIGIN, Integer.toString(origin.group(1).hashCode()));
+            }
         } else {
             String zone = span.findTag(TraceSpan.ZONE_TAG);
             if (!zone.isEmpty()) {
@@ -99,6 +106,22 @@ final class SpanSummaries {
                 span.startUs(),
                 span.endUs(),
                 tags);
+    }
+
+    /** Omits the query, and each segment that looks like an id. */
+    private int hashPath(String path) {
+        int hash = 0;
+        int endIndex = StringUtils.indexOfAny(path, '?', '#');
+        for (String segment : StringUtils.split(endIndex < 0 ? path : path.substring(0, endIndex), '/')) {
+            boolean isId = (Character.isDigit(segment.charAt(0))
+                    || convertCached(
+                                    segmentsWithoutIds,
+                                    segment,
+                                    text -> ID.matcher(text).replaceAll(""))
+                            .isEmpty());
+            hash = 31 * hash + (isId ? 1 : segment.hashCode());
+        }
+        return hash;
     }
 
     private String findOperation(TraceSpan span, Kind kind) {

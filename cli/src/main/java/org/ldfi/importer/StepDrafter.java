@@ -2,6 +2,7 @@ package org.ldfi.importer;
 
 import static org.ldfi.importer.SourcedValue.ofAssumed;
 import static org.ldfi.importer.SourcedValue.ofObserved;
+import static org.ldfi.importer.SourcedValue.ofObservedFor;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.ldfi.importer.EndpointProfile.CallProfile;
 import org.ldfi.mesh.MeshLimits;
 import org.ldfi.mesh.Result;
@@ -30,6 +32,8 @@ final class StepDrafter {
     private static final int MIN_SKIP_COUNT = 5;
     /** Below 1, since spans get lost. */
     private static final double MIN_SELECTED_SHARE = 0.8;
+
+    private static final double MIN_TIMEOUT_RATIO = 0.9;
 
     private final EndpointProfile profile;
     private final StepInference inference;
@@ -179,7 +183,9 @@ final class StepDrafter {
         if (!isQuorumMember) {
             keys.put(
                     "map",
-                    resultMap.isEmpty() && step.fatalResults.isEmpty() ? ofAssumed(resultMap) : ofObserved(resultMap));
+                    step.awaitedExcess < 0
+                            ? ofObserved(resultMap)
+                            : ofObservedFor(resultMap, uniteResults(step.toleratedResults, step.fatalResults)));
         }
         return keys;
     }
@@ -192,20 +198,23 @@ final class StepDrafter {
         if (!step.name.equals(target)) {
             keys.put("name", step.name);
         }
-        // A timeout that is shorter than a success came from a deadline further up.
         keys.put(
                 "timeout_ms",
-                call.timeoutTimesUs.getMax() > Math.max(0, call.successTimesUs.getMax())
+                hasOwnTimeout(call)
                         ? ofObserved(toMillis((double) call.timeoutTimesUs.getMax()))
                         : ofAssumed(UNKNOWN_TIMEOUT_MS));
         int attemptCount = Math.min(step.attemptCount, MeshLimits.MAX_ATTEMPTS);
         if (step.hasExhaustedAttempts) {
-            keys.put("attempts", ofObserved(attemptCount));
+            keys.put(
+                    "attempts", step.attemptCount > 1 ? ofObserved(attemptCount) : ofObservedFor(1, step.finalResults));
         } else {
             keys.put("attempts", attemptCount > 1 ? SourcedValue.ofLowerBound(attemptCount) : ofAssumed(1));
         }
         if (step.attemptCount > 1) {
-            keys.put("retry_on", ofObserved(listLabels(step.retriedResults)));
+            keys.put(
+                    "retry_on",
+                    ofObservedFor(
+                            listLabels(step.retriedResults), uniteResults(step.retriedResults, step.finalResults)));
             if (call.hedgeDelaysUs.getCount() > 0) {
                 keys.put("hedge_delay_ms", ofObserved(computeMeanMs(call.hedgeDelaysUs)));
             } else {
@@ -214,10 +223,22 @@ final class StepDrafter {
             keys.put("failover", call.hasFailover ? ofObserved(true) : ofAssumed(false));
         }
         if (step.fallback != null) {
-            keys.put("fallback_on", ofObserved(listLabels(step.fallbackResults)));
+            keys.put("fallback_on", ofObservedFor(listLabels(step.fallbackResults), step.finalResults));
             keys.put("fallback", buildCall(step.fallback));
         }
         return keys;
+    }
+
+    /**
+     * A timeout that is shorter than a success came from a deadline further up, unless it repeats exactly and that success is an outlier.
+     * The span of a process's first call also covers the start of its HTTP client.
+     */
+    private static boolean hasOwnTimeout(CallProfile call) {
+        LongSummaryStatistics timeouts = call.timeoutTimesUs;
+        return timeouts.getMax() > Math.max(0, call.successTimesUs.getMax())
+                || (timeouts.getCount() > 1
+                        && timeouts.getMin() > MIN_TIMEOUT_RATIO * timeouts.getMax()
+                        && timeouts.getMin() > 2 * call.successTimesUs.getAverage());
     }
 
     /** Finds an attribute whose values tell the normal invocations with {@code step} from those without it. */
@@ -269,6 +290,10 @@ final class StepDrafter {
                     + ", and no attribute selects them, so it always runs");
         }
         return Optional.empty();
+    }
+
+    private static List<Result> uniteResults(Set<Result> first, Set<Result> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
     }
 
     private static List<String> listLabels(Collection<Result> results) {

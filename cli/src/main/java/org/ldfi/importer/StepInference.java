@@ -153,6 +153,7 @@ final class StepInference {
             step.awaitedExcess += (call.isAwaited() ? 1 : -1) * profile.getOccurrences(shape).count;
         }
         if (!call.hasSucceeded()) {
+            step.finalResults.add(call.getResult());
             failedCallsByStep.computeIfAbsent(step, key -> new ArrayList<>()).add(call);
         }
     }

@@ -15,6 +15,8 @@ final class StepProfile {
     final Set<HandlerShape> normalShapes = new HashSet<>();
 
     final Set<Result> retriedResults = EnumSet.noneOf(Result.class);
+    /** The failures with which a call has ended, before any fallback. */
+    final Set<Result> finalResults = EnumSet.noneOf(Result.class);
     /** The failures after which {@link #fallback} ran. */
     final Set<Result> fallbackResults = EnumSet.noneOf(Result.class);
     /** The failures, after any fallback, that the handler has survived. */

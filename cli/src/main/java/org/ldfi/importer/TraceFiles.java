@@ -15,7 +15,9 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.lang3.mutable.MutableBoolean;
 import org.ldfi.model.InputException;
+import org.ldfi.report.text.Formats;
 
 /** Finds and opens trace files, which may be compressed with gzip. */
 final class TraceFiles {
@@ -41,13 +43,19 @@ final class TraceFiles {
         }
     }
 
-    /** Passes each span of a file or directory to {@code consumer}. Returns false if {@code source} is a Compose file. */
+    /**
+     * Passes each span of a file or directory to {@code consumer}. Returns false if {@code source} is a Compose file.
+     *
+     * @throws InputException if {@code source} has no span. In a directory, the file of an idle instance may be empty
+     */
     static boolean readSpans(Path source, Consumer<TraceSpan> consumer) {
-        for (Path path : listFiles(source)) {
+        List<Path> files = listFiles(source);
+        MutableBoolean hasSpan = new MutableBoolean();
+        for (Path path : files) {
             // The stream of Files.newInputStream seeks, which a pipe does not allow.
             try (InputStream file = new FileInputStream(path.toFile());
                     InputStream input = decompressStream(file)) {
-                if (!TraceParser.readSpans(input, path.toString(), consumer)) {
+                if (!TraceParser.readSpans(input, path.toString(), consumer.andThen(span -> hasSpan.setTrue()))) {
                     if (path.equals(source)) {
                         return false;
                     }
@@ -57,7 +65,22 @@ final class TraceFiles {
                 throw createReadError(path, e);
             }
         }
+        if (hasSpan.isFalse()) {
+            throw new InputException(source + ": " + describeEmptySource(source, files.size())
+                    + "; expected traces in OTLP, Jaeger or Zipkin JSON");
+        }
         return true;
+    }
+
+    private static String describeEmptySource(Path source, int fileCount) {
+        if (!Files.isDirectory(source)) {
+            return Files.isRegularFile(source) && source.toFile().length() == 0
+                    ? "the file is empty"
+                    : "the file has no span";
+        }
+        return fileCount == 0
+                ? "the directory has no file"
+                : "the directory has " + Formats.formatCount(fileCount, "file") + " and no span";
     }
 
     /** Omits hidden files, such as {@code .DS_Store}. */

@@ -1,11 +1,9 @@
 package org.ldfi.importer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,17 +11,17 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.InputException;
 
 /**
- * Groups spans that arrive in any order by trace. A full buffer is partitioned by a hash of the trace id and appended
- * to a temporary file, so the heap holds only the buffer or one partition.
+ * Groups spans that arrive in any order by trace. They are partitioned by a hash of the trace id, and full buffers are appended
+ * to a temporary file, so the heap holds only the buffers or one partition.
  */
 final class TraceGrouper implements AutoCloseable {
     static final int DEFAULT_BUFFER_SPAN_COUNT = 50_000;
@@ -31,10 +29,15 @@ final class TraceGrouper implements AutoCloseable {
 
     private record Block(long offset, int length) {}
 
+    private record Partition(SpanCodec.Output buffer, List<Block> blocks) {}
+
     private final int bufferSpanCount;
-    private final List<TraceSpan> buffer = new ArrayList<>();
-    private final Map<Integer, List<Block>> blocksByPartition = new TreeMap<>();
-    private ByteBuffer encodedSpans = ByteBuffer.allocate(1 << 16);
+    private final SpanCodec codec = new SpanCodec();
+    private final List<Partition> partitions = Stream.generate(
+                    () -> new Partition(new SpanCodec.Output(), new ArrayList<>()))
+            .limit(PARTITION_COUNT)
+            .toList();
+    private int spanCount;
     private @Nullable FileChannel file;
 
     TraceGrouper(int bufferSpanCount) {
@@ -42,119 +45,68 @@ final class TraceGrouper implements AutoCloseable {
     }
 
     void addSpan(TraceSpan span) {
-        buffer.add(span);
-        if (buffer.size() >= bufferSpanCount) {
-            flushBuffer();
+        codec.encodeSpan(
+                span,
+                partitions
+                        .get(Math.floorMod(span.traceId().hashCode(), PARTITION_COUNT))
+                        .buffer());
+        if (++spanCount >= bufferSpanCount) {
+            flushBuffers();
         }
     }
 
     /** Passes the spans of each trace to {@code consumer}, in the order in which they were added. */
     void forEachTrace(Consumer<List<TraceSpan>> consumer) {
-        FileChannel channel = file;
-        if (channel == null) {
-            groupSpans(buffer, consumer);
-            return;
+        if (file == null) {
+            groupSpans(
+                    partitions.stream()
+                            .flatMap(partition -> readSpans(partition).stream())
+                            .toList(),
+                    consumer);
+        } else {
+            partitions.forEach(partition -> groupSpans(readSpans(partition), consumer));
         }
-        flushBuffer();
-        blocksByPartition.values().forEach(blocks -> groupSpans(readBlocks(channel, blocks), consumer));
     }
 
     private static void groupSpans(List<TraceSpan> spans, Consumer<List<TraceSpan>> consumer) {
-        spans.stream()
-                .collect(groupingBy(TraceSpan::traceId, TreeMap::new, toList()))
+        new TreeMap<>(spans.stream().collect(groupingBy(TraceSpan::traceId)))
                 .values()
                 .forEach(consumer);
     }
 
-    private void flushBuffer() {
-        Map<Integer, List<TraceSpan>> partitions = buffer.stream()
-                .collect(groupingBy(span -> Math.floorMod(span.traceId().hashCode(), PARTITION_COUNT)));
+    private void flushBuffers() {
         try {
             if (file == null) {
                 file = FileChannel.open(Files.createTempFile("ldfi-spans", null), READ, WRITE, DELETE_ON_CLOSE);
             }
-            for (Map.Entry<Integer, List<TraceSpan>> partition : partitions.entrySet()) {
-                encodedSpans.clear();
-                partition.getValue().forEach(this::encodeSpan);
-                blocksByPartition
-                        .computeIfAbsent(partition.getKey(), key -> new ArrayList<>())
-                        .add(new Block(file.position(), encodedSpans.position()));
-                Channels.newOutputStream(file).write(encodedSpans.array(), 0, encodedSpans.position());
-            }
-        } catch (IOException e) {
-            throw createError(e);
-        }
-        buffer.clear();
-    }
-
-    private void encodeSpan(TraceSpan span) {
-        reserveBytes(Integer.BYTES).putInt(span.tags().size());
-        span.tags().forEach((key, value) -> writeStrings(key, value));
-        writeStrings(
-                span.traceId(),
-                span.id(),
-                span.parentId(),
-                span.kind().name(),
-                span.service(),
-                span.instance(),
-                span.name());
-        reserveBytes(2 * Long.BYTES).putLong(span.startUs()).putLong(span.endUs());
-    }
-
-    private void writeStrings(String... values) {
-        for (String value : values) {
-            byte[] bytes = value.getBytes(UTF_8);
-            reserveBytes(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes);
-        }
-    }
-
-    /** Returns {@link #encodedSpans} with at least {@code byteCount} remaining bytes. */
-    private ByteBuffer reserveBytes(int byteCount) {
-        if (encodedSpans.remaining() < byteCount) {
-            encodedSpans =
-                    ByteBuffer.allocate(2 * encodedSpans.capacity() + byteCount).put(encodedSpans.flip());
-        }
-        return encodedSpans;
-    }
-
-    private static List<TraceSpan> readBlocks(FileChannel channel, List<Block> blocks) {
-        List<TraceSpan> spans = new ArrayList<>();
-        try {
-            for (Block block : blocks) {
-                ByteBuffer input = ByteBuffer.wrap(Channels.newInputStream(channel.position(block.offset()))
-                        .readNBytes(block.length()));
-                while (input.hasRemaining()) {
-                    spans.add(decodeSpan(input));
+            file.position(file.size());
+            for (Partition partition : partitions) {
+                ByteBuffer bytes = partition.buffer().getBytes();
+                if (bytes.hasRemaining()) {
+                    partition.blocks().add(new Block(file.position(), bytes.remaining()));
+                    Channels.newOutputStream(file).write(bytes.array(), bytes.arrayOffset(), bytes.remaining());
+                    partition.buffer().clear();
                 }
             }
         } catch (IOException e) {
             throw createError(e);
         }
-        return spans;
+        spanCount = 0;
     }
 
-    private static TraceSpan decodeSpan(ByteBuffer input) {
-        Map<String, String> tags = new HashMap<>();
-        for (int tagCount = input.getInt(); tagCount > 0; tagCount--) {
-            tags.put(readString(input), readString(input));
+    private List<TraceSpan> readSpans(Partition partition) {
+        List<TraceSpan> spans = new ArrayList<>();
+        try {
+            for (Block block : partition.blocks()) {
+                FileChannel channel = Objects.requireNonNull(file).position(block.offset());
+                codec.decodeSpans(
+                        ByteBuffer.wrap(Channels.newInputStream(channel).readNBytes(block.length())), spans);
+            }
+        } catch (IOException e) {
+            throw createError(e);
         }
-        return new TraceSpan(
-                readString(input),
-                readString(input),
-                readString(input),
-                TraceSpan.Kind.valueOf(readString(input)),
-                readString(input),
-                readString(input),
-                readString(input),
-                input.getLong(),
-                input.getLong(),
-                tags);
-    }
-
-    private static String readString(ByteBuffer input) {
-        byte[] bytes = new byte[input.getInt()];
-        input.get(bytes);
-        return new String(bytes, UTF_8);
+        codec.decodeSpans(partition.buffer().getBytes(), spans);
+        return spans;
     }
 
     private static InputException createError(IOException cause) {

@@ -107,9 +107,11 @@ final class TraceParser extends JsonParserDelegate {
         while (nextToken() != JsonToken.END_ARRAY) {
             recordTokenCount = 0;
             String location = formatLocation();
-            JsonNode value = READER.readTree(this);
-            (isOtlp ? TraceReader.readOtlp(value, location) : TraceReader.readJaeger(value, location))
-                    .forEach(consumer);
+            if (isOtlp) {
+                OtlpReader.readResource(this, location, consumer);
+            } else {
+                TraceReader.readJaeger(READER.readTree(this), location).forEach(consumer);
+            }
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.ldfi.importer.CallTree.Attempt;
 import org.ldfi.importer.CallTree.Handler;
 import org.ldfi.importer.TraceSpan.Kind;
@@ -44,39 +45,52 @@ final class TraceProfiler {
         TraceProfiler profiler = new TraceProfiler();
         SpanSummaries summaries = new SpanSummaries();
         try (TraceGrouper traces = new TraceGrouper(TraceGrouper.DEFAULT_BUFFER_SPAN_COUNT)) {
-            for (Path source : sources) {
-                boolean hasTraces = TraceFiles.readSpans(source, span -> {
-                    profiler.spanCount++;
-                    if (span.hasServiceName()) {
-                        traces.addSpan(summaries.summarizeSpan(span));
-                    } else {
-                        profiler.unnamedCount++;
-                    }
-                });
-                if (!hasTraces) {
-                    throw new InputException(
-                            source + ": expected traces in OTLP, Jaeger or Zipkin JSON, but this is a Compose file");
-                }
-            }
-            traces.forEachTrace(profiler::learnNames);
-            traces.forEachTrace(profiler::addTrace);
+            BackgroundConsumer.<TraceSpan>transferItems(
+                    consumer -> sources.forEach(source -> readSpans(source, consumer)), span -> 1, span -> {
+                        profiler.spanCount++;
+                        if (span.hasServiceName()) {
+                            traces.addSpan(summaries.summarizeSpan(span));
+                        } else {
+                            profiler.unnamedCount++;
+                        }
+                    });
+            forEachTrace(traces, profiler::learnNames);
+            forEachTrace(traces, profiler::addTrace);
         }
         if (profiler.profilesByEndpoint.isEmpty()) {
-            throw new InputException(sources.get(0)
-                    + ": no span of a server has a service name; in OpenTelemetry, OTEL_SERVICE_NAME sets it");
+            throw new InputException(
+                    sources.get(0) + ": "
+                            + (profiler.unnamedCount == profiler.spanCount
+                                    ? "no span has a service name; in OpenTelemetry, OTEL_SERVICE_NAME sets it"
+                                    : "no span is that of a server or starts a trace; trace the services that receive the requests too"));
         }
         return profiler.createProfile();
     }
 
-    private void learnNames(List<TraceSpan> spans) {
-        List<Handler> handlers = CallTree.findHandlers(spans);
+    private static void readSpans(Path source, Consumer<TraceSpan> consumer) {
+        if (!TraceFiles.readSpans(source, consumer)) {
+            throw new InputException(
+                    source + ": expected traces in OTLP, Jaeger or Zipkin JSON, but this is a Compose file");
+        }
+    }
+
+    private static void forEachTrace(TraceGrouper traces, Consumer<List<Handler>> consumer) {
+        BackgroundConsumer.transferItems(
+                queue -> traces.forEachTrace(spans -> queue.accept(CallTree.findHandlers(spans))),
+                handlers -> 1
+                        + handlers.stream()
+                                .mapToInt(handler -> 1 + handler.attempts().size())
+                                .sum(),
+                consumer);
+    }
+
+    private void learnNames(List<Handler> handlers) {
         handlers.forEach(resolver::addHandler);
         attributes.addTrace(handlers);
     }
 
-    private void addTrace(List<TraceSpan> spans) {
+    private void addTrace(List<Handler> handlers) {
         traceCount++;
-        List<Handler> handlers = CallTree.findHandlers(spans);
         Map<String, String> request = attributes.selectAttributes(handlers);
         Set<TraceSpan> calledSpans = Collections.newSetFromMap(new IdentityHashMap<>());
         for (Handler handler : handlers) {

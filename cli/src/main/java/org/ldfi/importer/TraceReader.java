@@ -6,29 +6,21 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.commons.lang3.StringUtils;
 import org.ldfi.importer.TraceSpan.Kind;
 import org.ldfi.model.InputException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.MissingNode;
 import zipkin2.Endpoint;
 import zipkin2.Span;
 import zipkin2.codec.SpanBytesDecoder;
 
-/** Decodes one JSON object of a trace file. */
+/** Decodes one JSON object of a trace file of Jaeger or Zipkin. */
 final class TraceReader {
     private static final int MAX_MESSAGE_LENGTH = 200;
     private static final String[] INSTANCE_KEYS = {"service.instance.id", "k8s.pod.name", "host.name", "hostname", "ip"
-    };
-
-    /** Before OTLP 0.15, and so in the responses of Tempo 1, {@code scopeSpans} had another name. */
-    private static final String[] SCOPE_KEYS = {
-        "scopeSpans", "scope_spans", "instrumentationLibrarySpans", "instrumentation_library_spans"
     };
 
     private TraceReader() {}
@@ -41,8 +33,9 @@ final class TraceReader {
         if (value.has("traceId")) {
             return readZipkin(value, location);
         }
-        if (value.has("resourceMetrics") || value.has("resourceLogs")) {
-            // The collector's file exporter can write all three signals to one file.
+        if (value.isEmpty() || value.has("resourceMetrics") || value.has("resourceLogs")) {
+            // An export request without spans has no key. The collector's file exporter can write all three signals to
+            // one file.
             return List.of();
         }
         throw createUnknownFormatError(location);
@@ -52,86 +45,15 @@ final class TraceReader {
         return new InputException(location + ": unknown format; " + Importer.EXPECTED_FORMATS);
     }
 
-    static List<TraceSpan> readOtlp(JsonNode json, String location) {
-        if (!json.isObject()) {
-            throw new InputException(location + ": malformed OTLP JSON: 'resourceSpans' must be a list of objects");
-        }
-        Map<String, String> resource = convertAttributes(json.path("resource"), location);
-        String service = TraceSpan.findValue(resource, "service.name");
-        String instance = TraceSpan.findValue(resource, INSTANCE_KEYS);
-        List<TraceSpan> spans = new ArrayList<>();
-        for (JsonNode scope : getOtlpList(json, location, SCOPE_KEYS)) {
-            for (JsonNode span : getOtlpList(scope, location, "spans")) {
-                String kind = span.path("kind").asString("");
-                Map<String, String> tags = convertAttributes(span, location);
-                copyZone(resource, tags);
-                JsonNode status = span.path("status");
-                if (List.of("2", "STATUS_CODE_ERROR")
-                        .contains(status.path("code").asString(""))) {
-                    tags.put(TraceSpan.ERROR_TAG, status.path("message").asString(""));
-                }
-                spans.add(new TraceSpan(
-                        readOtlpId(span, "traceId", "trace_id"),
-                        readOtlpId(span, "spanId", "span_id"),
-                        readOtlpId(span, "parentSpanId", "parent_span_id"),
-                        switch (kind) {
-                            case "2", "SPAN_KIND_SERVER" -> Kind.SERVER;
-                            case "3", "SPAN_KIND_CLIENT" -> Kind.CLIENT;
-                            case "4", "SPAN_KIND_PRODUCER" -> Kind.PRODUCER;
-                            case "5", "SPAN_KIND_CONSUMER" -> Kind.CONSUMER;
-                            default -> Kind.INTERNAL;
-                        },
-                        service,
-                        instance,
-                        span.path("name").asString(""),
-                        readOtlpTimeUs(span, "startTimeUnixNano", "start_time_unix_nano"),
-                        readOtlpTimeUs(span, "endTimeUnixNano", "end_time_unix_nano"),
-                        tags));
-            }
-        }
-        return spans;
+    static String findInstance(Map<String, String> resource) {
+        return TraceSpan.findValue(resource, INSTANCE_KEYS);
     }
 
-    private static void copyZone(Map<String, String> resource, Map<String, String> tags) {
+    static void copyZone(Map<String, String> resource, Map<String, String> tags) {
         String zone = resource.get(TraceSpan.ZONE_TAG);
         if (zone != null) {
             tags.put(TraceSpan.ZONE_TAG, zone);
         }
-    }
-
-    private static JsonNode getOtlpList(JsonNode owner, String location, String... keys) {
-        for (String key : keys) {
-            JsonNode list = owner.path(key);
-            if (owner.hasNonNull(key)) {
-                if (!list.isArray() || !list.valueStream().allMatch(JsonNode::isObject)) {
-                    throw new InputException(
-                            location + ": malformed OTLP JSON: '" + key + "' must be a list of objects");
-                }
-                return list;
-            }
-        }
-        return MissingNode.getInstance();
-    }
-
-    /** OTLP writes ids as case-insensitive hexadecimal. */
-    private static String readOtlpId(JsonNode span, String key, String protobufKey) {
-        return span.path(span.has(key) ? key : protobufKey).asString("").toLowerCase(Locale.ROOT);
-    }
-
-    private static long readOtlpTimeUs(JsonNode span, String key, String protobufKey) {
-        return span.path(span.has(key) ? key : protobufKey).asLong(0) / 1000;
-    }
-
-    private static Map<String, String> convertAttributes(JsonNode owner, String location) {
-        Map<String, String> tags = new HashMap<>();
-        for (JsonNode attribute : getOtlpList(owner, location, "attributes")) {
-            // The only key of a value names its type.
-            Iterator<JsonNode> values = attribute.path("value").iterator();
-            tags.put(
-                    attribute.path("key").asString(""),
-                    values.hasNext() ? values.next().asString("") : "");
-        }
-        return tags;
     }
 
     static List<TraceSpan> readJaeger(JsonNode trace, String location) {
@@ -156,7 +78,7 @@ final class TraceReader {
                     findJaegerParentId(span),
                     Kind.fromName(TraceSpan.findValue(tags, "span.kind")),
                     process.path("serviceName").asString(""),
-                    TraceSpan.findValue(processTags, INSTANCE_KEYS),
+                    findInstance(processTags),
                     span.path("operationName").asString(""),
                     startUs,
                     startUs + span.path("duration").asLong(0),

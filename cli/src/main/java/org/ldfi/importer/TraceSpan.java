@@ -72,6 +72,10 @@ record TraceSpan(
         return "";
     }
 
+    TraceSpan withParentId(String newParentId) {
+        return new TraceSpan(traceId, id, newParentId, kind, service, instance, name, startUs, endUs, tags);
+    }
+
     String findTag(String... keys) {
         return findValue(tags, keys);
     }

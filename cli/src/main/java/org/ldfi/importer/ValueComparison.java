@@ -1,24 +1,15 @@
 package org.ldfi.importer;
 
-import static org.ldfi.importer.ConfigFiles.findNode;
-import static org.ldfi.importer.ConfigFiles.findText;
-import static org.ldfi.importer.ConfigFiles.listItems;
-
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.Action;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.Result;
 import org.ldfi.mesh.Step;
-import org.ldfi.meshfile.YamlNode;
-import org.ldfi.meshfile.YamlTreeBuilder;
 
 /** Compares the values of a mesh with those that a new import would take from the configuration, or from traced timeouts. */
 final class ValueComparison {
@@ -27,44 +18,14 @@ final class ValueComparison {
 
     private static final long TIMEOUT_TOLERANCE_MS = 5;
 
-    private final List<String> lines;
     private final boolean hasConfiguration;
-    /** The comments of an imported mesh, by the subject and key of their values. */
-    private final Map<List<String>, String> commentsByKey = new HashMap<>();
-
+    private final MeshComments comments;
     private final Collection<String> differences;
 
     ValueComparison(String meshText, boolean hasConfiguration, Collection<String> differences) {
-        this.lines = meshText.lines().toList();
+        this.comments = new MeshComments(meshText);
         this.hasConfiguration = hasConfiguration;
         this.differences = differences;
-        YamlTreeBuilder.parse(meshText, "the mesh")
-                .getValue("services")
-                .asMapping()
-                .forEach((name, service) -> {
-                    addComments(name, service.value());
-                    service.value()
-                            .getValue("endpoints")
-                            .asMapping()
-                            .forEach((endpointName, endpoint) -> endpoint.value()
-                                    .readList("steps")
-                                    .forEach(step -> addStepComments(name + "." + endpointName, step)));
-                });
-    }
-
-    private void addStepComments(String endpoint, YamlNode step) {
-        findText(step, "name")
-                .or(() -> findText(step, "call"))
-                .ifPresent(name -> addComments(endpoint + ": " + name, step));
-        Stream.concat(listItems(step, "parallel").stream(), findNode(step, "fallback").stream())
-                .forEach(child -> addStepComments(endpoint, child));
-    }
-
-    private void addComments(String subject, YamlNode mapping) {
-        mapping.asMapping()
-                .forEach((key, entry) -> commentsByKey.put(
-                        List.of(subject, key),
-                        StringUtils.substringAfter(lines.get(entry.key().line() - 1), "  # ")));
     }
 
     void compareService(Mesh mesh, Mesh.Service service, Map<String, Object> draftedService) {
@@ -96,14 +57,14 @@ final class ValueComparison {
                 && sourced.equals(SourcedValue.ofObserved(tracedMs))
                 && Math.max(tracedMs, call.timeoutMs())
                         > MAX_TIMEOUT_RATIO * Math.min(tracedMs, call.timeoutMs()) + TIMEOUT_TOLERANCE_MS
-                && !getComment(subject, "timeout_ms").equals(SourcedValue.OVERRIDE)) {
+                && !comments.getComment(subject, "timeout_ms").equals(SourcedValue.OVERRIDE)) {
             differences.add(subject + ": 'timeout_ms' is " + call.timeoutMs() + " in the mesh, and " + tracedMs
                     + " in the traces");
         }
     }
 
     private void compareValue(String subject, Map<String, Object> draftedKeys, String key, @Nullable Object meshValue) {
-        String comment = getComment(subject, key);
+        String comment = comments.getComment(subject, key);
         String prefix = subject + ": '" + key + "' is " + Objects.toString(meshValue, "absent") + " in the mesh, and ";
         if (draftedKeys.get(key) instanceof SourcedValue sourced && sourced.isConfigured()) {
             Object value = sourced.value() instanceof Map<?, ?> limit ? CallLimit.getCount(limit) : sourced.value();
@@ -113,9 +74,5 @@ final class ValueComparison {
         } else if (hasConfiguration && !draftedKeys.isEmpty() && comment.startsWith(SourcedValue.CONFIGURED_PREFIX)) {
             differences.add(prefix + "no longer " + comment);
         }
-    }
-
-    private String getComment(String subject, String key) {
-        return commentsByKey.getOrDefault(List.of(subject, key), "");
     }
 }

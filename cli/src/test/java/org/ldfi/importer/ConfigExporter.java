@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.ldfi.mesh.Action;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.Result;
@@ -17,10 +18,11 @@ import org.ldfi.mesh.Result;
 final class ConfigExporter {
     private ConfigExporter() {}
 
-    /** {@code exportsLimits} adds the retry budgets as DestinationRules, and the circuit breakers, which Istio lacks, as Resilience4j properties. */
+    /** {@code exportsLimits} adds DestinationRules with the retry budgets, and with the circuit breakers as outlier detection. */
     static Path exportResources(Mesh mesh, boolean exportsLimits, Path file) throws IOException {
         Map<String, Set<String>> routesByService = new TreeMap<>();
         Map<String, Integer> budgetsByService = new TreeMap<>();
+        Map<String, Map<String, Integer>> thresholdsByCaller = new TreeMap<>();
         StringBuilder text = new StringBuilder();
         for (Mesh.Service service : mesh.services()) {
             text.append("---\n{kind: Deployment, metadata: {name: %s}, spec: {replicas: %d}}\n"
@@ -29,7 +31,8 @@ final class ConfigExporter {
                     .flatMap(endpoint -> RoundTrip.listCallSteps(endpoint.steps()).stream())
                     .map(step -> (Action.Call) step.action())
                     .toList();
-            Map<String, Integer> thresholdsByCallee = new TreeMap<>();
+            Map<String, Integer> thresholdsByCallee =
+                    thresholdsByCaller.computeIfAbsent(service.name(), key -> new TreeMap<>());
             for (Action.Call call : calls) {
                 routesByService
                         .computeIfAbsent(call.service(), key -> new TreeSet<>())
@@ -42,15 +45,29 @@ final class ConfigExporter {
                             call.service(), call.circuitBreaker().limit(), Math::min);
                 }
             }
-            thresholdsByCallee.forEach((callee, threshold) -> text.append(
-                    "---\nspring.application.name: %s\nresilience4j.circuitbreaker.instances.%s: {slidingWindowSize: %d, failureRateThreshold: 100}\n"
-                            .formatted(service.name(), callee, threshold)));
         }
         routesByService.forEach((service, routes) -> text.append(
                 "---\nkind: VirtualService\nspec:\n  hosts: [" + service + "]\n  http:\n" + String.join("", routes)));
         budgetsByService.forEach((service, limit) -> text.append(
                 "---\n{kind: DestinationRule, spec: {host: %s, trafficPolicy: {connectionPool: {http: {maxRetries: %d}}}}}\n"
                         .formatted(service, limit)));
+        Map<String, Integer> replicaCounts =
+                mesh.services().stream().collect(Collectors.toMap(Mesh.Service::name, Mesh.Service::replicas));
+        thresholdsByCaller.forEach((caller, thresholds) ->
+                thresholds.forEach((callee, threshold) -> text.append("""
+                ---
+                kind: DestinationRule
+                spec:
+                  host: %s
+                  workloadSelector: {matchLabels: {app: %s}}
+                  trafficPolicy:
+                    connectionPool: {http: {maxRetries: %d}}
+                    outlierDetection: {consecutive5xxErrors: %d, maxEjectionPercent: 100}
+                """.formatted(
+                                callee,
+                                caller,
+                                budgetsByService.getOrDefault(callee, 0),
+                                Math.max(1, threshold / replicaCounts.get(callee))))));
         return Files.writeString(file, text);
     }
 

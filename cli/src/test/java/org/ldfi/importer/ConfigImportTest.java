@@ -133,6 +133,51 @@ class ConfigImportTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            1 | | outlierDetection: {} | threshold: 5}
+            3 | | outlierDetection: {consecutiveGatewayErrors: 2, maxEjectionPercent: 100} | threshold: 6}
+            3 | | outlierDetection: {consecutive5xxErrors: 2, maxEjectionPercent: 50} |
+            1 | | outlierDetection: {maxEjectionPercent: 100, minHealthPercent: 50} |
+            1 | | outlierDetection: {consecutive5xxErrors: 0} |
+            1 | | connectionPool: {tcp: {maxConnections: 2}, http: {http1MaxPendingRequests: 3, http2MaxRequests: 9}} | max_concurrent_calls: 5
+            1 | | connectionPool: {tcp: {maxConnections: 2}} |
+            1 | workloadSelector: {matchLabels: {app: shop}} | connectionPool: {http: {http2MaxRequests: 9}} | max_concurrent_calls: 9
+            1 | workloadSelector: {matchLabels: {app: bank}} | connectionPool: {http: {http2MaxRequests: 9}} |
+            """)
+    void aDestinationRuleGivesALimitOnlyIfItCanRefuseTheCall(
+            int replicaCount, String selector, String policy, String expectedLimit) throws IOException {
+        String text = importConfig("istio.yaml", """
+                {kind: Deployment, metadata: {name: bank}, spec: {replicas: %d}}
+                ---
+                {kind: DestinationRule, spec: {host: bank, trafficPolicy: {%s}, %s}}
+                """.formatted(replicaCount, policy, Objects.toString(selector, "")));
+
+        if (expectedLimit == null) {
+            assertThat(text).doesNotContain("threshold:", "max_concurrent_calls:");
+        } else {
+            assertThat(text).contains(expectedLimit);
+        }
+    }
+
+    @Test
+    void theCheckReportsAChangedRouteOfAnUntracedFallback() throws IOException {
+        String config =
+                "{kind: VirtualService, spec: {hosts: [standby], http: [{match: [{sourceLabels: {app: shop}}], retries: {attempts: 1}}]}}";
+        Path meshFile = Files.writeString(directory.resolve("mesh.yaml"), importConfig("istio.yaml", config));
+        List<Path> traces = List.of(writeTraces(""));
+        List<Path> configFiles = List.of(directory.resolve("istio.yaml"));
+        assertThat(MeshChecker.checkMesh(meshFile, traces, configFiles).differences())
+                .isEmpty();
+
+        Files.writeString(configFiles.get(0), config.replace("attempts: 1", "attempts: 2"));
+
+        assertThat(MeshChecker.checkMesh(meshFile, traces, configFiles).differences())
+                .singleElement()
+                .asString()
+                .contains("shop: no trace uses its route to standby, which has 3 attempts", "had 2 attempts");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
             {match: [{uri: {prefix: /x.Bank/List}}], retries: {}}, {match: [{uri: {prefix: /x.Bank/}}], retries: {attempts: 4}}, {} | attempts: 5
             {match: [{port: 1}], retries: {attempts: 4, retryIgnorePreviousHosts: false}}, {retries: {attempts: 1, retryOn: 5xx}} \
                 | attempts: 2; failover: false; retry_on: [unavailable]

@@ -290,7 +290,8 @@ class ImporterTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             ''                                        | the file is empty
-            []                                        | no span with a service name
+            []                                        | the file has no span;
+            [{"traceId": "1", "id": "1"}]             | no span with a service name
             {"name": "x"}                             | input:1: unknown format
             [{"traceId": "1",                         | input:1: malformed JSON
             [{"traceId": "zz", "id": "1"}]            | malformed Zipkin JSON

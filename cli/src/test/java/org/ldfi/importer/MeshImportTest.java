@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.meshfile.MeshFile;
+import org.ldfi.report.store.CampaignDirectory;
 
 class MeshImportTest {
     private static final String SHOP_MESH = """
@@ -84,6 +85,57 @@ class MeshImportTest {
     }
 
     @Test
+    void aFindingListsOnlyTheAssumedValuesOfItsFailedCalls() throws IOException {
+        String spans = formatSpan(1, 0, "SERVER", "web", "get /buy", 0, 90, "")
+                + formatSpan(
+                        2, 1, "CLIENT", "web", "get", 10, 5, "\"peer.service\": \"ads\", \"http.status_code\": \"500\"")
+                + formatSpan(3, 1, "CLIENT", "web", "get", 20, 5, "\"peer.service\": \"bank\"");
+        importMesh(Files.writeString(directory.resolve("zipkin.json"), spans)).assertExitCode(ExitCode.OK);
+        Path output = directory.resolve("out");
+
+        String summary = runLdfi("run", getMeshFile(), "--include=crash:ads.0", "--max-faults=1", "-o", output)
+                .out();
+        String findingId =
+                CampaignDirectory.open(output).readResult().findings().get(0).id();
+
+        assertThat(summary).containsPattern("assumed +line \\d+, ads: 'replicas: 1', and 3 more");
+        assertThat(runLdfi("replay", output, findingId).out())
+                .contains(
+                        "web.get-buy: ads.get: 'map: {error: degraded}' (observed; assumed for timeout, unavailable)",
+                        "the client: web.get-buy: 'attempts: 1'")
+                .doesNotContain("bank.get: '", "timeout_ms");
+        assertThat(runLdfi("run", getMeshFile(), "-o", directory.resolve("parts"))
+                        .out())
+                .contains("a model that was imported from traces")
+                .containsPattern("assumed +line \\d+");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ''                      | the file is empty
+            []                      | the file has no span
+            {}                      | the file has no span
+            {"resourceSpans": [{}]} | the file has no span
+            {"data": []}            | the file has no span
+            {"traceId": "a", "id": "1", "kind": "SERVER"} | no span has a service name
+            {"traceId": "a", "id": "1", "kind": "CLIENT", "localEndpoint": {"serviceName": "web"}} | no span is that of a server
+            """)
+    void aFileWithoutUsableSpansGetsItsCause(String text, String expectedCause) throws IOException {
+        importMesh(Files.writeString(directory.resolve("spans.json"), text))
+                .assertRefused("spans.json: " + expectedCause);
+    }
+
+    @Test
+    void aDirectoryNeedsOneFileWithSpans() throws Exception {
+        Path traces = Files.createDirectory(directory.resolve("traces"));
+        importMesh(traces).assertRefused("the directory has no file");
+        Files.createFile(traces.resolve("idle.json"));
+        importMesh(traces).assertRefused("the directory has 1 file and no span");
+        Files.move(exportShop(0), traces.resolve("shop.json"));
+        importMesh(traces).assertExitCode(ExitCode.OK);
+    }
+
+    @Test
     void tracesGiveTheZonesOfTheReplicas() throws Exception {
         String text = SHOP_MESH.replace("bank: {replicas: 2,", "bank: {replicas: 2, zones: [west, east],");
 
@@ -121,6 +173,53 @@ class MeshImportTest {
         assertThat(getMeshFile())
                 .content()
                 .contains("retry_on: [" + expectedResult + "]", "failover: " + expectedFailover);
+    }
+
+    @Test
+    void callsToAddressesBehindAnUntracedProxyReachTheirServices() throws IOException {
+        String client = "\"http.method\": \"GET\", \"http.url\": \"http://10.0.0.%d/poster/%d\"%s";
+        String server = "\"http.method\": \"GET\", \"http.path\": \"/poster/7\"";
+        String normalTrace = formatSpan(1, 0, "SERVER", "web", "get /buy", 0, 90, "")
+                + formatSpan(2, 1, "CLIENT", "web", "get", 10, 9, client.formatted(1, 7, ""))
+                + formatSpan(3, 99, "SERVER", "images", "get /poster", 11, 5, server);
+        String fallbackTrace = formatSpan(1, 0, "SERVER", "web", "get /buy", 0, 90, "")
+                + formatSpan(
+                        2,
+                        1,
+                        "CLIENT",
+                        "web",
+                        "get",
+                        10,
+                        2,
+                        client.formatted(1, 7, ", \"error.type\": \"java.io.IOException\""))
+                + formatSpan(3, 1, "CLIENT", "web", "get", 20, 9, client.formatted(2, 7, ""))
+                + formatSpan(4, 99, "SERVER", "origin", "get /poster", 21, 5, server);
+
+        importMesh(Files.writeString(
+                        directory.resolve("zipkin.json"), normalTrace + fallbackTrace.replace("\"a\"", "\"b\"")))
+                .assertExitCode(ExitCode.OK);
+
+        assertThat(getMeshFile())
+                .content()
+                .containsSubsequence("call: images.get-poster", "fallback_on: [unavailable]", "call: origin.get-poster")
+                .doesNotContain("web-peer", "retry_on");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"99, 100  # observed", "60, 600000  # assumed"})
+    void oneSlowSuccessDoesNotHideATimeoutThatRepeats(int secondTimeoutMs, String expectedTimeout) throws IOException {
+        List<Integer> durationsMs = List.of(100, secondTimeoutMs, 120, 2, 2, 2);
+        StringBuilder spans = new StringBuilder();
+        for (int index = 0; index < durationsMs.size(); index++) {
+            String tags = "\"peer.service\": \"auth\"" + (index < 2 ? ", \"error\": \"timeout\"" : "");
+            spans.append(formatSpan(10 + index, 0, "SERVER", "web", "get /buy", 0, 200, ""))
+                    .append(formatSpan(
+                            20 + index, 10 + index, "CLIENT", "web", "get", 10, durationsMs.get(index), tags));
+        }
+
+        importMesh(Files.writeString(directory.resolve("zipkin.json"), spans)).assertExitCode(ExitCode.OK);
+
+        assertThat(getMeshFile()).content().containsSubsequence("call: auth.get", "timeout_ms: " + expectedTimeout);
     }
 
     @Test

@@ -25,7 +25,7 @@ public final class MeshFile {
                         new ScopeLimit(
                                 "imported-model",
                                 "",
-                                "the real system: this is a model that was imported from traces, and a finding may rest on a value that the mesh file marks 'assumed'"))
+                                "the real system: this is a model that was imported from traces, and each finding lists the assumed values that it rests on"))
                 .filter(limit -> text.contains(IMPORT_MARKER));
     }
 

@@ -3,6 +3,7 @@ package org.ldfi.cli.report;
 import java.util.List;
 import java.util.function.Function;
 import org.ldfi.cli.LocalTargets;
+import org.ldfi.importer.MeshAssumptions;
 import org.ldfi.model.InputException;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.trace.CallSite;
@@ -45,9 +46,13 @@ final class DirectoryTraces {
             return action.apply(TraceSource.ofUnavailableTarget("the target does not start (" + e.getMessage() + ")"));
         }
         try (factory) {
-            return action.apply(createSource(directory, factory, !spec.runsCommands())
+            TraceSource source = createSource(directory, factory, !spec.runsCommands())
                     .withModelCalls(() -> MeshCalls.listCalls(
-                            spec, directory.readManifest().options().requests())));
+                            spec, directory.readManifest().options().requests()));
+            return action.apply(
+                    spec instanceof TargetSpec.MeshText mesh
+                            ? source.withAssumptions(new MeshAssumptions(mesh.text())::listAssumptions)
+                            : source);
         }
     }
 

@@ -65,7 +65,14 @@ public final class Diagnoses {
                     observer.accept(failing);
                     FindingRecord finding = Objects.requireNonNull(findingsByExperiment.get(failing.experiment()));
                     Trace passing = passingTraces.get(passingByFailing.get(failing.experiment()));
-                    return Map.entry(finding.id(), build(finding, failing, passing));
+                    Diagnosis diagnosis = build(finding, failing, passing);
+                    RunNode root = failing.root();
+                    return Map.entry(
+                            finding.id(),
+                            root == null
+                                    ? diagnosis
+                                    : diagnosis.withAssumptions(
+                                            source.assumptions().apply(root)));
                 })
                 .forEach(entry -> diagnosesById.put(entry.getKey(), entry.getValue()));
         return diagnosesById;
@@ -118,7 +125,8 @@ public final class Diagnoses {
                 ExchangeText.describeCalls(failing.exchanges()),
                 reference != null && reference.experiment().request().equals(finding.request())
                         ? ExchangeText.describeCalls(reference.exchanges())
-                        : Map.of());
+                        : Map.of(),
+                List.of());
     }
 
     /** Returns whether {@code trace} has the evidence with which the campaign confirmed {@code finding}. */

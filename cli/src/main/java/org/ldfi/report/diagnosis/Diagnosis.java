@@ -1,6 +1,7 @@
 package org.ldfi.report.diagnosis;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,7 @@ import org.ldfi.report.store.OptionalKey;
  * @param clientSteps what the client sent and got in the failing run of real services; otherwise empty
  * @param failingCalls by attempt path, the method and path or the statement of each call to a real service in the failing run
  * @param passingCalls the same for the passing run, if it has the same request
+ * @param assumptions the assumed values of an imported mesh on which the failing run rests
  */
 public record Diagnosis(
         @Nullable Experiment passingExperiment,
@@ -29,13 +31,21 @@ public record Diagnosis(
         String limitation,
         @OptionalKey List<ClientStep> clientSteps,
         @OptionalKey Map<String, String> failingCalls,
-        @OptionalKey Map<String, String> passingCalls) {
+        @OptionalKey Map<String, String> passingCalls,
+
+        @OptionalKey @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        List<String> assumptions) {
 
     /** @param response the status and the start of the body, or why there was no response */
     public record ClientStep(String request, String response) {}
 
     public static Diagnosis withoutTrace(String limitation) {
-        return new Diagnosis(null, null, limitation, List.of(), Map.of(), Map.of());
+        return new Diagnosis(null, null, limitation, List.of(), Map.of(), Map.of(), List.of());
+    }
+
+    Diagnosis withAssumptions(List<String> newAssumptions) {
+        return new Diagnosis(
+                passingExperiment, root, limitation, clientSteps, failingCalls, passingCalls, newAssumptions);
     }
 
     /** Streams the nodes, parents first. */

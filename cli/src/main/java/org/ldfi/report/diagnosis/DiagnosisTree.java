@@ -40,6 +40,10 @@ public final class DiagnosisTree {
         if (!diagnosis.limitation().isEmpty()) {
             lines.add(diagnosis.limitation());
         }
+        if (!diagnosis.assumptions().isEmpty()) {
+            lines.addAll(List.of("", "This failure rests on values that the import assumed:"));
+            diagnosis.assumptions().forEach(assumption -> lines.add("  " + assumption));
+        }
         return lines;
     }
 

@@ -1,11 +1,13 @@
 package org.ldfi.report.parts;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.file.Files;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.model.ScopeLimit;
+import org.ldfi.report.store.OptionalKey;
 import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.report.store.PartsManifest;
 import org.ldfi.report.store.StopReason;
@@ -62,7 +64,14 @@ public record PartsResult(
     }
 
     /** @param part the name of the part that has the finding */
-    public record Example(String part, String findingId, String cause, FaultSet faults) {}
+    public record Example(
+            String part,
+            String findingId,
+            String cause,
+            FaultSet faults,
+
+            @OptionalKey @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            List<String> assumptions) {}
 
     public static PartsResult read(PartsDirectory directory) {
         if (!Files.exists(directory.getResultFile())) {

@@ -76,7 +76,8 @@ public final class PartsResultBuilder {
                             part.name(),
                             entry.finding().id(),
                             entry.sentence(),
-                            entry.finding().faults()));
+                            entry.finding().faults(),
+                            entry.diagnosis().assumptions()));
             List<FindingRecord> findings =
                     problem.findingIds().stream().map(findingsById::get).toList();
             problemsByPart

@@ -23,6 +23,7 @@ import org.ldfi.model.TargetException;
  * @param concurrency how many traces may be fetched at once
  * @param isEmulated whether a run takes milliseconds and has no side effects, so that a report may run what it likes
  * @param modelCalls gives every call of the target if its model is known, and otherwise none
+ * @param assumptions describes the assumed values of an imported mesh on which a failing run rests
  * @param targets lets a campaign run on the same target; null if that is unavailable
  */
 public record TraceSource(
@@ -30,18 +31,25 @@ public record TraceSource(
         int concurrency,
         boolean isEmulated,
         Supplier<List<CallSite>> modelCalls,
+        Function<RunNode, List<String>> assumptions,
         TargetProvider.@Nullable Factory targets) {
     private static final long EMULATED_GRACE_MS = 4_000;
 
     /** Returns a source that runs each experiment in a fresh target. */
     public static TraceSource ofTargets(TargetProvider.Factory targets, int concurrency, boolean isEmulated) {
         return new TraceSource(
-                experiment -> runExperiment(targets, experiment), concurrency, isEmulated, List::of, targets);
+                experiment -> runExperiment(targets, experiment),
+                concurrency,
+                isEmulated,
+                List::of,
+                root -> List.of(),
+                targets);
     }
 
     /** Returns a source that runs nothing. {@code problem} is a clause that says why. */
     public static TraceSource ofUnavailableTarget(String problem) {
-        return new TraceSource(experiment -> Trace.ofProblem(experiment, problem), 1, false, List::of, null);
+        return new TraceSource(
+                experiment -> Trace.ofProblem(experiment, problem), 1, false, List::of, root -> List.of(), null);
     }
 
     /** Returns a source that consults {@code recorder} first. */
@@ -53,6 +61,7 @@ public record TraceSource(
                 concurrency,
                 isEmulated,
                 modelCalls,
+                assumptions,
                 targets);
     }
 
@@ -64,7 +73,7 @@ public record TraceSource(
                         ? fetcher.apply(experiment)
                         : fetchWithin(experiment, 0)
                 : experiment -> fetchWithin(experiment, remainingMs.getAsLong());
-        return new TraceSource(limited, concurrency, isEmulated, modelCalls, targets);
+        return new TraceSource(limited, concurrency, isEmulated, modelCalls, assumptions, targets);
     }
 
     /** The run has a thread of its own, since stopping a target cannot be interrupted. */
@@ -84,7 +93,11 @@ public record TraceSource(
     }
 
     public TraceSource withModelCalls(Supplier<List<CallSite>> newModelCalls) {
-        return new TraceSource(fetcher, concurrency, isEmulated, newModelCalls, targets);
+        return new TraceSource(fetcher, concurrency, isEmulated, newModelCalls, assumptions, targets);
+    }
+
+    public TraceSource withAssumptions(Function<RunNode, List<String>> newAssumptions) {
+        return new TraceSource(fetcher, concurrency, isEmulated, modelCalls, newAssumptions, targets);
     }
 
     /** Fetches the traces in parallel and reduces each at once, so that few are in memory. Results keep their order. */

@@ -66,6 +66,7 @@ function renderFindingBody(entry, {result, bound_text: boundText}) {
       ['History', change && `First seen ${change.first_seen_at.slice(0, 10)}. ${change.explanation}`],
       ['Acceptance', entry.acceptance_text],
       ['Other sets', finding.fault_set_count > 1 && renderOtherSets(entry)],
+      ['Assumed by the import', (diagnosis.assumptions ?? []).map(assumption => createElement('div', {}, assumption))],
       ['Replay', renderCommand(entry.replay)],
     ]),
     diagnosis.limitation && createElement('p.callout', {}, diagnosis.limitation),
