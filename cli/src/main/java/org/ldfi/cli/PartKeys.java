@@ -3,11 +3,10 @@ package org.ldfi.cli;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.SubmissionKeys;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.report.store.PartsManifest;
@@ -19,13 +18,11 @@ import org.ldfi.report.store.StoreJson;
  */
 final class PartKeys {
     private static final String MANIFEST_LABEL = "parts";
-    private static final String SEPARATOR = "#part-";
-    private static final Pattern PART_KEY = Pattern.compile("(?s)(.+)" + SEPARATOR + "[0-9]+");
 
     private PartKeys() {}
 
     static String formatKey(PartsManifest manifest, int partIndex) {
-        return manifest.submissionKey() + SEPARATOR + partIndex;
+        return SubmissionKeys.formatPartKey(manifest.submissionKey(), partIndex);
     }
 
     static CampaignDefinition attachKey(CampaignDefinition definition, PartsManifest manifest, int partIndex) {
@@ -37,13 +34,10 @@ final class PartKeys {
 
     /** Returns the manifest of the campaign of which {@code campaignId} is a part, if it is one. */
     static Optional<PartsManifest> findManifest(CampaignClient client, long campaignId) {
-        Matcher matcher =
-                PART_KEY.matcher(client.getStatus(campaignId).getSummary().getSubmissionKey());
-        return !matcher.matches()
-                ? Optional.empty()
-                : readManifest(client, campaignId)
-                        .or(() -> Optional.ofNullable(mapSummariesByKey(client).get(matcher.group(1) + SEPARATOR + 0))
-                                .flatMap(first -> readManifest(client, first.getCampaignId())));
+        return SubmissionKeys.findWholeKey(client.getStatus(campaignId).getSummary().getSubmissionKey())
+                .flatMap(wholeKey -> readManifest(client, campaignId)
+                        .or(() -> Optional.ofNullable(mapSummariesByKey(client).get(SubmissionKeys.formatPartKey(wholeKey, 0)))
+                                .flatMap(first -> readManifest(client, first.getCampaignId()))));
     }
 
     private static Optional<PartsManifest> readManifest(CampaignClient client, long campaignId) {

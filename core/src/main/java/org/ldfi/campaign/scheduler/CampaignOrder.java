@@ -1,6 +1,7 @@
 package org.ldfi.campaign.scheduler;
 
 import java.util.Collection;
+import org.ldfi.campaign.SubmissionKeys;
 import org.ldfi.campaign.proto.Tenant;
 import org.ldfi.campaign.state.WorkerShares;
 
@@ -9,7 +10,7 @@ import org.ldfi.campaign.state.WorkerShares;
  *
  * <p>Within a tenant, equal shares would finish all campaigns together, at the end, so the oldest goes first. Two rules
  * bound the wait of the others: campaigns that are still short precede it, and share the tenant's time equally; and a
- * campaign that has used up its turn moves behind all others.
+ * campaign that has used up its turn moves behind all others. The parts of one campaign move together, since the first is the longest.
  */
 final class CampaignOrder {
     /** A turn is this much time of every slot. A campaign on a mesh of 180 services needs less on 200 workers. */
@@ -35,10 +36,6 @@ final class CampaignOrder {
                 .findFirst()
                 .orElseGet(() -> new TenantShare(tenant));
         queue.virtualTimeUs = 0;
-        startTurn(queue);
-    }
-
-    private void startTurn(CampaignQueue queue) {
         queue.turnNumber = ++turnCount;
         queue.usedTimeBeforeTurnUs = queue.usedTimeUs;
     }
@@ -67,8 +64,17 @@ final class CampaignOrder {
         if (queue.isShort()) {
             queue.share.campaignVirtualTimeUs = queue.virtualTimeUs;
         } else if (queue.usedTimeUs - queue.usedTimeBeforeTurnUs > TURN_US * liveSlotCount) {
-            startTurn(queue);
+            queue.usedTimeBeforeTurnUs = queue.usedTimeUs;
+            String wholeKey = getWholeKey(queue);
+            queues.stream()
+                    .filter(other -> getWholeKey(other).equals(wholeKey))
+                    .forEach(part -> part.turnNumber = ++turnCount);
         }
+    }
+
+    private static String getWholeKey(CampaignQueue queue) {
+        String key = queue.campaign.getDefinition().getSubmissionKey();
+        return SubmissionKeys.findWholeKey(key).orElse(key);
     }
 
     /**

@@ -334,7 +334,7 @@ final class CampaignQueue implements TaskListener {
                 : entry.firstResultUs >= 0 && elapsedUs > getJobTimeoutUs(entry.firstResultUs);
     }
 
-    private boolean hasJob() {
+    boolean hasJob() {
         return hasWork() && (readyJobCount > 0 || startsWithJob());
     }
 

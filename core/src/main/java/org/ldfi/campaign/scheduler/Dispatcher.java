@@ -210,9 +210,17 @@ final class Dispatcher {
         }
     }
 
-    /** While the next task is a solver job, gives it to the worker with an idle processor that has run jobs for longest. */
+    /**
+     * While the next task is a solver job, or the free slots suffice for the tasks before it, gives the job to the worker with an idle
+     * processor that has run jobs for longest.
+     */
     private void assignJobs(Set<Session> served) {
-        if (queuesById.values().stream().noneMatch(CampaignQueue::startsWithJob)) {
+        int spareSlotCount = liveSlotCount;
+        for (CampaignQueue queue : queuesById.values()) {
+            spareSlotCount -= queue.slotLeaseCount + queue.getReadyCount();
+        }
+        Predicate<CampaignQueue> hasDueJob = spareSlotCount >= 0 ? CampaignQueue::hasJob : CampaignQueue::startsWithJob;
+        if (queuesById.values().stream().noneMatch(hasDueJob)) {
             return;
         }
         Predicate<CampaignQueue> mayShare = findSharingQueues();
@@ -222,7 +230,7 @@ final class Dispatcher {
                 .toList();
         for (Session session : solvers) {
             TaskEntry entry = chooseTask(
-                    session, mayShare.and(CampaignQueue::startsWithJob), next -> next.task instanceof Task.Solve);
+                    session, mayShare.and(hasDueJob), next -> next.task instanceof Task.Solve);
             if (entry != null) {
                 grantTask(session, entry);
                 served.add(session);

@@ -3,12 +3,14 @@ package org.ldfi.campaign.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.ldfi.campaign.Meshes;
+import org.ldfi.campaign.SubmissionKeys;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.Lease;
@@ -16,6 +18,7 @@ import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.Task;
 
 /** Times here are virtual, so they test the scheduling policy and not the machine. */
 class SchedulingTest {
@@ -126,6 +129,20 @@ class SchedulingTest {
     }
 
     @Test
+    void theFirstPartOfACampaignStaysAheadOfTheOthersAfterItsTurn() {
+        List<Long> ids = IntStream.range(0, 2)
+                .mapToObj(index -> cluster.submit(defineFanOut("part-" + index, 60, 2)
+                        .setSubmissionKey(SubmissionKeys.formatPartKey("night", index))
+                        .setExperimentDelayMs(DELAY_MS)))
+                .toList();
+
+        cluster.simulator.runFor(30 * DELAY_MS);
+
+        assertThat(cluster.getStatus(ids.get(0)).getSummary().getExperimentCount())
+                .isGreaterThan(4 * cluster.getStatus(ids.get(1)).getSummary().getExperimentCount());
+    }
+
+    @Test
     void solverJobsRunBesideExperimentsThatOccupyEverySlot() {
         submitFanOut("large", 200);
         cluster.simulator.runFor(DELAY_MS + 1_000);
@@ -183,6 +200,32 @@ class SchedulingTest {
         cluster.awaitEnd(cluster.submit(definition.setExperimentDelayMs(DELAY_MS)), 100 * DELAY_MS);
 
         assertThat(Set.copyOf(jobHosts)).hasSizeLessThan(jobHosts.size() / 2);
+    }
+
+    /** The last job of a size opens the confirmations of its sets, which precede the jobs of the next size. */
+    @Test
+    void solverJobBehindExperimentsGoesToTheWorkerThatRanEarlierOnes() {
+        SimulatedCluster large = SimulatedCluster.start(100, CoordinatorOptions.DEFAULT);
+        Set<String> jobHosts = new HashSet<>();
+        AtomicLong maxOpenCount = new AtomicLong();
+        long id = large.submit(large.defineCampaign("guarded", Meshes.EXAMPLE, 3, SearchOptions.Mode.GUARDED));
+        for (SimulatedWorker worker : large.workers) {
+            worker.pollListener = reply -> reply.getCampaignsList().stream()
+                    .flatMap(update -> update.getLeasesList().stream())
+                    .filter(lease -> lease.getTask().hasJob())
+                    .forEach(lease -> {
+                        jobHosts.add(worker.host);
+                        maxOpenCount.accumulateAndGet(
+                                large.getCampaign(id).getSearch().getOpenTasks().stream()
+                                        .filter(Task.Solve.class::isInstance)
+                                        .count(),
+                                Math::max);
+                    });
+        }
+
+        large.awaitEnd(id, 60_000);
+
+        assertThat(jobHosts).hasSizeLessThanOrEqualTo(maxOpenCount.intValue());
     }
 
     private boolean haveJobsEndedSoon(long id) {
