@@ -34,9 +34,11 @@ final class PartKeys {
 
     /** Returns the manifest of the campaign of which {@code campaignId} is a part, if it is one. */
     static Optional<PartsManifest> findManifest(CampaignClient client, long campaignId) {
-        return SubmissionKeys.findWholeKey(client.getStatus(campaignId).getSummary().getSubmissionKey())
+        return SubmissionKeys.findWholeKey(
+                        client.getStatus(campaignId).getSummary().getSubmissionKey())
                 .flatMap(wholeKey -> readManifest(client, campaignId)
-                        .or(() -> Optional.ofNullable(mapSummariesByKey(client).get(SubmissionKeys.formatPartKey(wholeKey, 0)))
+                        .or(() -> Optional.ofNullable(
+                                        mapSummariesByKey(client).get(SubmissionKeys.formatPartKey(wholeKey, 0)))
                                 .flatMap(first -> readManifest(client, first.getCampaignId()))));
     }
 

@@ -229,8 +229,7 @@ final class Dispatcher {
                 .sorted(JOB_TIME_ORDER.reversed())
                 .toList();
         for (Session session : solvers) {
-            TaskEntry entry = chooseTask(
-                    session, mayShare.and(hasDueJob), next -> next.task instanceof Task.Solve);
+            TaskEntry entry = chooseTask(session, mayShare.and(hasDueJob), next -> next.task instanceof Task.Solve);
             if (entry != null) {
                 grantTask(session, entry);
                 served.add(session);
