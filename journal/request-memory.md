@@ -27,3 +27,16 @@ The live heap after one submission, in the guarded search; the other two differ 
 
 The first estimate charged 300 bytes for each request under each seed, in case a search opened a task for each. None does: the last row was estimated at 29 MiB,
 which would have refused campaigns that fit.
+
+## The lock during a submission
+
+The leader validated a submission and every coordinator indexed its requests while holding the lock that polls need. The times are for the first submission of a JVM, with 100,000 requests, on three busy cores.
+
+| change | 4 attributes | 20 flags |
+| --- | --- | --- |
+| Before: validation, and applying the entry | 1.3 and 1.2 s | 14 and 11 s |
+| `Request` mixes its hash code | 1.0 and 0.5 s | 0.8 and 0.6 s |
+| Both run without the lock (`PreparedSearches`), which leaves | 0.2 s, and 0.02 s later on | the same |
+
+I expected decoding to dominate. But the hash code of a map is a sum, and 95,318 distinct combinations of flags had 2,781 of them. The thread that applies entries still waits for the indexing, so results are
+acknowledged that much later. A resume indexes under the lock. Each new attribute test also evaluated all earlier tests again for every request; now it splits the present classes.

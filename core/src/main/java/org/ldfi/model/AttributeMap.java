@@ -1,5 +1,6 @@
 package org.ldfi.model;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.Arrays;
@@ -15,7 +16,7 @@ final class AttributeMap extends AbstractMap<String, String> {
     /** Each key is followed by its value. */
     private final String[] keysAndValues;
 
-    private final int hashCode;
+    private final int mixedHashCode;
 
     AttributeMap(Map<String, String> attributes) {
         keysAndValues = new String[2 * attributes.size()];
@@ -25,7 +26,16 @@ final class AttributeMap extends AbstractMap<String, String> {
             keysAndValues[index++] = entry.getKey();
             keysAndValues[index++] = entry.getValue();
         }
-        hashCode = sorted.hashCode();
+        int hash = 0;
+        for (String text : keysAndValues) {
+            hash = HashCommon.murmurHash3(hash + text.hashCode());
+        }
+        mixedHashCode = hash;
+    }
+
+    /** The hash code of a map is a sum, which has under 3,000 values for 100,000 combinations of 20 flags. */
+    int getMixedHashCode() {
+        return mixedHashCode;
     }
 
     @Override
@@ -67,7 +77,7 @@ final class AttributeMap extends AbstractMap<String, String> {
 
     @Override
     public int hashCode() {
-        return hashCode;
+        return super.hashCode();
     }
 
     private final class EntryIterator implements Iterator<Map.Entry<String, String>> {

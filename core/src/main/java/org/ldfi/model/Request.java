@@ -3,6 +3,7 @@ package org.ldfi.model;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A sampled request: string attributes, sorted by key. */
 public record Request(Map<String, String> attributes) {
@@ -20,5 +21,15 @@ public record Request(Map<String, String> attributes) {
         Map<String, String> projected = new TreeMap<>(attributes);
         projected.keySet().retainAll(keys);
         return new Request(projected);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Request request && attributes.equals(request.attributes);
+    }
+
+    @Override
+    public int hashCode() {
+        return ((AttributeMap) attributes).getMixedHashCode();
     }
 }

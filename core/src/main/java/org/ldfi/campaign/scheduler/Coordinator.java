@@ -29,6 +29,7 @@ import org.ldfi.campaign.proto.ChunkReply;
 import org.ldfi.campaign.proto.ChunkRequest;
 import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.ClusterStatusRequest;
+import org.ldfi.campaign.proto.Command;
 import org.ldfi.campaign.proto.DefinitionRequest;
 import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ExportRequest;
@@ -46,6 +47,7 @@ import org.ldfi.campaign.proto.StatusRequest;
 import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.campaign.proto.SubmitRequest;
 import org.ldfi.campaign.state.CampaignStateMachine;
+import org.ldfi.campaign.state.PreparedSearches;
 import org.ldfi.campaign.transfer.ChunkServer;
 import org.ldfi.solver.SolverCodec;
 
@@ -60,13 +62,14 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
     private final Object lock = new Object();
     private final ReplicatedLog log;
     private final EventLoop loop;
+    private final EventLoop chunkLoop;
     private final CoordinatorOptions options;
     private final CampaignStateMachine state;
     private final ChunkServer chunkServer;
     private final Set<CompletableFuture<?>> pendingCalls = new ReferenceLinkedOpenHashSet<>();
     private @Nullable Leader leader;
 
-    /** {@code chunkLoop} compresses chunks. It may be {@code loop} if no poll has to be answered in time. */
+    /** {@code chunkLoop} compresses chunks and validates submissions. It may be {@code loop} if no poll has to be answered in time. */
     public Coordinator(
             ReplicatedLog log,
             EventLoop loop,
@@ -75,6 +78,7 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
             CoordinatorOptions options) {
         this.log = log;
         this.loop = loop;
+        this.chunkLoop = chunkLoop;
         this.options = options;
         this.state = new CampaignStateMachine(archiveStore);
         this.chunkServer = new ChunkServer(this::selectChunks, chunkLoop);
@@ -83,14 +87,26 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
     @Override
     public void applyEntry(long index, long term, ByteString entry) {
         LogEntry parsed = SolverCodec.parseMessage(LogEntry.parser(), entry);
+        PreparedSearches searches = prepareSearches(term, parsed);
         synchronized (lock) {
             long startNanos = loop.getTimeNanos();
-            List<Message> outcomes = state.applyEntry(index, term, parsed);
+            List<Message> outcomes = state.applyEntry(index, term, parsed, searches);
             if (leader != null && outcomes != null) {
                 Timeline.recordEvent("applied", () -> "elapsed_us=" + (loop.getTimeNanos() - startNanos) / 1000);
                 leader.onEntryApplied(parsed, outcomes);
             }
         }
+    }
+
+    private PreparedSearches prepareSearches(long term, LogEntry entry) {
+        if (!entry.hasChunk() && entry.getCommandsList().stream().noneMatch(Command::hasSubmission)) {
+            return PreparedSearches.NONE;
+        }
+        List<CampaignDefinition> definitions;
+        synchronized (lock) {
+            definitions = state.listNewDefinitions(term, entry);
+        }
+        return new PreparedSearches(definitions);
     }
 
     @Override
@@ -112,7 +128,7 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
     public void startLeading(long term) {
         synchronized (lock) {
             stopLeading();
-            leader = new Leader(new Term(term, state, log, loop, lock, options));
+            leader = new Leader(new Term(term, state, log, loop, lock, options), chunkLoop);
         }
     }
 

@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.NotLeaderException;
 import org.ldfi.campaign.UnavailableException;
@@ -50,6 +52,7 @@ final class Leader {
     private static final long MAX_STATUS_WAIT_MS = 60_000;
 
     final Term term;
+    private final Executor validationExecutor;
     private final Proposer proposer;
     private final Scheduler scheduler;
     private final SizeLimit sizeLimit;
@@ -64,7 +67,9 @@ final class Leader {
 
     private record StatusWait(Campaign campaign, long deadlineMs, CompletableFuture<Void> future) {}
 
-    Leader(Term term) {
+    /** {@code validationExecutor} runs without the lock. */
+    Leader(Term term, Executor validationExecutor) {
+        this.validationExecutor = validationExecutor;
         this.term = term;
         this.proposer = new Proposer(term);
         this.scheduler = new Scheduler(term, proposer);
@@ -117,11 +122,13 @@ final class Leader {
     CompletableFuture<SubmitReply> submitCampaign(SubmitRequest request) {
         proposer.checkBacklog();
         return sizeLimit.admitSubmission(request, () -> {
-            Submissions.validateDefinition(request.getDefinition());
             Submission.Builder submission =
                     Submission.newBuilder().setRequest(request).setEpochMs(term.getEpochMs());
             CompletableFuture<SubmitReply> reply = new CompletableFuture<>();
-            proposeSubmission(submission.build(), reply);
+            term.executeAfter(
+                    CompletableFuture.runAsync(
+                            () -> Submissions.validateDefinition(request.getDefinition()), validationExecutor),
+                    failure -> proposeAfter(failure, submission.build(), reply));
             return reply;
         });
     }
@@ -139,13 +146,16 @@ final class Leader {
         term.executeAfter(
                 proposer.proposeCommand(Command.newBuilder()
                         .setReplayCampaignId(unreplayed.get().getId())),
-                failure -> {
-                    if (failure == null) {
-                        proposeSubmission(submission, reply);
-                    } else {
-                        reply.completeExceptionally(failure);
-                    }
-                });
+                failure -> proposeAfter(failure, submission, reply));
+    }
+
+    private void proposeAfter(
+            @Nullable Throwable failure, Submission submission, CompletableFuture<SubmitReply> reply) {
+        if (failure == null) {
+            proposeSubmission(submission, reply);
+        } else {
+            reply.completeExceptionally(failure);
+        }
     }
 
     CompletableFuture<CampaignStatus> getStatus(StatusRequest request) {

@@ -54,6 +54,11 @@ public final class Campaign {
     private record Running(CampaignDefinition definition, Search search, CampaignBlobs blobs) {}
 
     Campaign(CampaignRecord initialRecord, CampaignData data) {
+        this(initialRecord, data, null);
+    }
+
+    /** @param preparedSearch one of the {@link PreparedSearches}, or null */
+    Campaign(CampaignRecord initialRecord, CampaignData data, @Nullable Search preparedSearch) {
         this.record = initialRecord.toBuilder()
                 .clearCountedTaskIds()
                 .clearFailedAttempts()
@@ -71,6 +76,7 @@ public final class Campaign {
         initialRecord
                 .getFailedAttemptsList()
                 .forEach(report -> failedAttempts.addFailure(report.getTaskId(), report.getFailure()));
+        this.replay = preparedSearch == null ? null : data.startReplay(preparedSearch);
         if (summary.getStopReason() == StopReason.STOP_REASON_NONE) {
             loadSearch();
         }

@@ -210,25 +210,32 @@ final class CampaignData {
     HistoryReplay startReplay(int inheritedCount) {
         Stream<TaskResult.Ran> inheritedRuns =
                 streamHistory().takeWhile(HistoryItem::hasInheritedResult).map(CampaignData::decodeInheritedRun);
-        return new HistoryReplay(
-                createSearch(inheritedCount, inheritedRuns),
-                history.streamItems().iterator());
+        return startReplay(createSearch(inheritedCount, inheritedRuns));
+    }
+
+    /** Starts the replay of the history on a search that {@link #createSearch} has returned. */
+    HistoryReplay startReplay(Search search) {
+        return new HistoryReplay(search, history.streamItems().iterator());
     }
 
     /** Returns a search without a budget that has inherited the first {@code inheritedCount} experiments. */
     Search createSearch(int inheritedCount, Stream<TaskResult.Ran> inheritedRuns) {
-        CampaignDefinition parsed = readDefinition();
         Stream<CountedExperiment> inherited = getSection(ExportSection.EXPORT_SECTION_EXPERIMENTS)
                 .streamItems()
                 .limit(inheritedCount)
                 .map(item -> SolverCodec.decodeCountedExperiment(
                         SolverCodec.parseMessage(CountedExperimentMessage.parser(), item)));
+        return createSearch(readDefinition(), inherited, inheritedRuns);
+    }
+
+    static Search createSearch(
+            CampaignDefinition definition, Stream<CountedExperiment> inherited, Stream<TaskResult.Ran> inheritedRuns) {
         return new Search(
-                SolverCodec.decodeOptions(parsed.getSearchOptions()),
+                SolverCodec.decodeOptions(definition.getSearchOptions()),
                 0,
                 inherited,
                 inheritedRuns,
-                parsed.getTarget().getIsSelfContained());
+                definition.getTarget().getIsSelfContained());
     }
 
     long getHistoryBytes() {

@@ -69,6 +69,11 @@ public final class CampaignStateMachine {
      * @return one outcome for each command, or null for an entry of another term or a chunk that completes no entry
      */
     public @Nullable List<Message> applyEntry(long index, long term, LogEntry entry) {
+        return applyEntry(index, term, entry, PreparedSearches.NONE);
+    }
+
+    /** As {@link #applyEntry(long, long, LogEntry)}, with the {@code searches} of its {@link #listNewDefinitions}. */
+    public @Nullable List<Message> applyEntry(long index, long term, LogEntry entry, PreparedSearches searches) {
         checkFormatVersion(entry.getFormatVersion());
         appliedIndex = index;
         LogEntry whole = entry.getTerm() == term ? assembler.acceptEntry(entry) : null;
@@ -81,7 +86,7 @@ public final class CampaignStateMachine {
         List<Message> outcomes = new ArrayList<>(whole.getCommandsCount());
         for (Command command : whole.getCommandsList()) {
             try {
-                outcomes.add(applyCommand(command, whole.getLeaderNonce(), step));
+                outcomes.add(applyCommand(command, whole.getLeaderNonce(), step, searches));
             } catch (InputException exception) {
                 outcomes.add(Rejection.newBuilder()
                         .setMessage(Objects.toString(exception.getMessage()))
@@ -99,6 +104,21 @@ public final class CampaignStateMachine {
             campaign.finishEntry();
         }
         return outcomes;
+    }
+
+    /** Returns the definitions for which the next entry, if it is {@code entry}, starts a search of this version. */
+    public List<CampaignDefinition> listNewDefinitions(long term, LogEntry entry) {
+        LogEntry whole = entry.getTerm() == term && entry.getSearchVersion() == SearchVersion.CURRENT
+                ? assembler.peekEntry(entry)
+                : null;
+        return whole == null
+                ? List.of()
+                : whole.getCommandsList().stream()
+                        .filter(Command::hasSubmission)
+                        .map(command -> Submissions.upgradeDefinition(
+                                command.getSubmission().getRequest().getDefinition()))
+                        .filter(definition -> findCampaign(definition).isEmpty())
+                        .toList();
     }
 
     public long getAppliedIndex() {
@@ -201,7 +221,7 @@ public final class CampaignStateMachine {
         }
     }
 
-    private Message applyCommand(Command command, long leaderNonce, Step step) {
+    private Message applyCommand(Command command, long leaderNonce, Step step, PreparedSearches searches) {
         switch (command.getKindCase()) {
             case REPORTS -> {
                 ReportReply.Builder reply = ReportReply.newBuilder();
@@ -212,7 +232,7 @@ public final class CampaignStateMachine {
                 return reply.build();
             }
             case SUBMISSION -> {
-                return applySubmission(command.getSubmission(), step);
+                return applySubmission(command.getSubmission(), step, searches);
             }
             case LEADER_START -> applyLeaderStart(command.getLeaderStart(), leaderNonce, step);
             case VERDICT -> applyVerdict(command.getVerdict(), step);
@@ -238,14 +258,15 @@ public final class CampaignStateMachine {
                 : campaign.applyReport(report, worker, membership, step);
     }
 
-    private SubmitReply applySubmission(Submission submission, Step step) {
+    private SubmitReply applySubmission(Submission submission, Step step, PreparedSearches searches) {
         CampaignDefinition definition =
                 Submissions.upgradeDefinition(submission.getRequest().getDefinition());
         Campaign campaign = findCampaign(definition).orElse(null);
         boolean isNew = campaign == null;
         if (campaign == null) {
             checkCampaignLimit(step);
-            campaign = Submissions.createCampaign(++lastCampaignId, definition, submission.getEpochMs(), pool, step);
+            campaign = Submissions.createCampaign(
+                    ++lastCampaignId, definition, submission.getEpochMs(), pool, step, searches);
         } else if (!Submissions.isSameCampaign(campaign.getDefinition(), definition)) {
             campaign.discardReplay();
             throw new InputException("the submission key '" + definition.getSubmissionKey() + "' belongs to campaign "

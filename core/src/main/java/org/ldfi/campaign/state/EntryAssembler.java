@@ -18,21 +18,31 @@ final class EntryAssembler {
     LogEntry acceptEntry(LogEntry entry) {
         pendingChunks.removeIf(chunk -> chunk.getLeaderNonce() != entry.getLeaderNonce()
                 || chunk.getSequence() < entry.getOldestPendingSequence());
+        LogEntry whole = peekEntry(entry);
+        if (whole == null) {
+            pendingChunks.add(entry);
+        } else if (entry.hasChunk()) {
+            pendingChunks.removeIf(chunk -> chunk.getSequence() == entry.getSequence());
+        }
+        return whole;
+    }
+
+    /** Returns what {@link #acceptEntry} would, and changes nothing. */
+    @Nullable
+    LogEntry peekEntry(LogEntry entry) {
         if (!entry.hasChunk()) {
             return entry;
         }
-        pendingChunks.add(entry);
         Map<Integer, ByteString> parts = new TreeMap<>();
         for (LogEntry chunk : pendingChunks) {
-            if (chunk.getSequence() == entry.getSequence()) {
+            if (chunk.getLeaderNonce() == entry.getLeaderNonce() && chunk.getSequence() == entry.getSequence()) {
                 parts.put(chunk.getChunk().getIndex(), chunk.getChunk().getData());
             }
         }
-        if (parts.size() < entry.getChunk().getCount()) {
-            return null;
-        }
-        pendingChunks.removeIf(chunk -> chunk.getSequence() == entry.getSequence());
-        return SolverCodec.parseMessage(LogEntry.parser(), ByteString.copyFrom(parts.values()));
+        parts.put(entry.getChunk().getIndex(), entry.getChunk().getData());
+        return parts.size() < entry.getChunk().getCount()
+                ? null
+                : SolverCodec.parseMessage(LogEntry.parser(), ByteString.copyFrom(parts.values()));
     }
 
     List<LogEntry> getPendingChunks() {

@@ -79,7 +79,8 @@ public final class Submissions {
         }
     }
 
-    static Campaign createCampaign(long id, CampaignDefinition definition, long epochMs, BlobPool pool, Step step) {
+    static Campaign createCampaign(
+            long id, CampaignDefinition definition, long epochMs, BlobPool pool, Step step, PreparedSearches searches) {
         CampaignRecord.Builder record = CampaignRecord.newBuilder()
                 .setMaxExperiments(definition.getMaxExperiments())
                 .setMaxDurationMs(definition.getMaxDurationMs())
@@ -97,7 +98,7 @@ public final class Submissions {
                 .setMaxFaults(definition.getSearchOptions().getMaxFaults())
                 .setTenant(definition.getTenant())
                 .setSubmittedAtEpochMs(epochMs);
-        return new Campaign(record.build(), CampaignData.create(pool, definition));
+        return new Campaign(record.build(), CampaignData.create(pool, definition), searches.takeSearch(definition));
     }
 
     private static String identifyTarget(PinnedTarget target) {

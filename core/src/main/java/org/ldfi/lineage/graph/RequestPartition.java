@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.RandomAccess;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.ldfi.lineage.graph.proto.AttributeTestMessage;
 import org.ldfi.model.Request;
 import org.ldfi.model.SpanKind;
@@ -22,13 +25,13 @@ public final class RequestPartition {
     private final List<String> classBy;
     private final Set<SpanKind.AttributeTest> tests = new LinkedHashSet<>();
     private boolean attributesTraced;
-    private List<BitSet> classes;
+    private LazyClasses classes;
 
     /** @param classBy the only attributes that matter to a target that does not trace them; empty for all */
     public RequestPartition(List<Request> requests, List<String> classBy) {
         this.requests = requests;
         this.classBy = classBy;
-        classes = computeClasses();
+        classes = groupRequests();
     }
 
     /** Returns the classes as sets of request indexes, ordered by their first request. Callers do not change them. */
@@ -51,14 +54,21 @@ public final class RequestPartition {
     /** Splits the classes by {@code seen}, and returns the tests that are new. */
     public List<AttributeTestMessage> addTests(boolean traced, List<AttributeTestMessage> seen) {
         List<AttributeTestMessage> added = new ArrayList<>();
-        for (AttributeTestMessage test : seen) {
-            if (tests.add(ActionCodec.decodeTest(test))) {
-                added.add(test);
+        List<SpanKind.AttributeTest> addedTests = new ArrayList<>();
+        for (AttributeTestMessage message : seen) {
+            SpanKind.AttributeTest test = ActionCodec.decodeTest(message);
+            if (tests.add(test)) {
+                added.add(message);
+                addedTests.add(test);
             }
         }
-        if (traced != attributesTraced || !added.isEmpty()) {
+        if (traced != attributesTraced) {
             attributesTraced = traced;
-            classes = computeClasses();
+            classes = traced
+                    ? splitClasses(List.of(IntArrayList.toList(IntStream.range(0, requests.size()))), tests)
+                    : groupRequests();
+        } else if (traced && !added.isEmpty()) {
+            classes = splitClasses(classes.members, addedTests);
         }
         return added;
     }
@@ -75,18 +85,49 @@ public final class RequestPartition {
         return key;
     }
 
-    private List<BitSet> computeClasses() {
-        Map<Object, IntList> membersBySignature = new LinkedHashMap<>();
+    private LazyClasses groupRequests() {
+        Map<Request, IntList> membersByProjection = new LinkedHashMap<>();
         for (int index = 0; index < requests.size(); index++) {
-            Request request = requests.get(index);
-            Object signature = attributesTraced
-                    ? tests.stream().map(test -> test.matches(request)).toList()
-                    : request.projectAttributes(classBy);
-            membersBySignature
-                    .computeIfAbsent(signature, absent -> new IntArrayList(1))
+            membersByProjection
+                    .computeIfAbsent(requests.get(index).projectAttributes(classBy), absent -> new IntArrayList(1))
                     .add(index);
         }
-        return new LazyClasses(List.copyOf(membersBySignature.values()));
+        return new LazyClasses(List.copyOf(membersByProjection.values()));
+    }
+
+    /** A coordinator answers no poll meanwhile, so each test is evaluated once for each request. */
+    private LazyClasses splitClasses(List<IntList> members, Collection<SpanKind.AttributeTest> newTests) {
+        List<IntList> parts = new ArrayList<>(members);
+        parts.removeIf(IntList::isEmpty);
+        for (BitSet matches : evaluateTests(List.copyOf(newTests))) {
+            for (int partIndex = parts.size() - 1; partIndex >= 0; partIndex--) {
+                IntList part = parts.get(partIndex);
+                if (part.size() == 1) {
+                    continue;
+                }
+                IntList matching = new IntArrayList();
+                IntList others = new IntArrayList();
+                part.forEach(index -> (matches.get(index) ? matching : others).add(index));
+                if (!matching.isEmpty() && !others.isEmpty()) {
+                    parts.set(partIndex, matching);
+                    parts.add(others);
+                }
+            }
+        }
+        parts.sort(Comparator.comparingInt(part -> part.getInt(0)));
+        return new LazyClasses(parts);
+    }
+
+    /** Returns the matching requests of each test. It visits each request once, because a visit misses the processor's cache. */
+    private List<BitSet> evaluateTests(List<SpanKind.AttributeTest> newTests) {
+        List<BitSet> matches =
+                newTests.stream().map(test -> new BitSet(requests.size())).toList();
+        for (int index = 0; index < requests.size(); index++) {
+            for (int testIndex = 0; testIndex < newTests.size(); testIndex++) {
+                matches.get(testIndex).set(index, newTests.get(testIndex).matches(requests.get(index)));
+            }
+        }
+        return matches;
     }
 
     /** Before the first trace each distinct request is a class, and all their bit sets would take quadratic space. */

@@ -63,8 +63,8 @@ public final class PlainEmulator implements Target {
 
     @Override
     public Evidence run(Experiment experiment) throws TargetException {
-        SplittableRandom random =
-                new SplittableRandom(Objects.hash(experiment.seed(), experiment.request(), experiment.faults()));
+        SplittableRandom random = new SplittableRandom(
+                Objects.hash(experiment.seed(), experiment.request().attributes(), experiment.faults()));
         return new PlainTrace(digests, experiment.request(), noisePercent, random)
                 .convert(emulator.run(experiment))
                 .withPromises(promises);
