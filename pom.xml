@@ -132,6 +132,7 @@
           <compilerArgs>
             <!-- By default the JVM generates code for each concatenation when it first runs, which slows every start. -->
             <arg>-XDstringConcat=inline</arg>
+            <arg>--add-modules=jdk.incubator.vector</arg>
           </compilerArgs>
         </configuration>
       </plugin>
@@ -151,7 +152,7 @@
           <workingDirectory>${maven.multiModuleProjectDirectory}</workingDirectory>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <excludedEnvironmentVariables>CI</excludedEnvironmentVariables>
-          <argLine>-Xmx3g</argLine>
+          <argLine>-Xmx3g --add-exports=java.base/jdk.internal.module=ALL-UNNAMED</argLine>
           <systemPropertyVariables>
             <!-- Simulated workers warn of every injected fault. -->
             <org.slf4j.simpleLogger.log.org.ldfi.campaign>error</org.slf4j.simpleLogger.log.org.ldfi.campaign>
@@ -249,6 +250,7 @@
             <version>3.11.2</version>
             <configuration>
               <doclint>none</doclint>
+              <additionalOptions>--add-modules=jdk.incubator.vector</additionalOptions>
             </configuration>
             <executions>
               <execution>
@@ -274,6 +276,7 @@
                 <id>default-compile</id>
                 <configuration>
                   <compilerArgs>
+                    <arg>--add-modules=jdk.incubator.vector</arg>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
                     <arg>-Xmaxwarns</arg>

@@ -8,13 +8,13 @@ import org.ldfi.solver.guarded.proto.Job;
 /** Makes the solver treat a small target as it treats a large one. The answer must not change. */
 public enum JobLimits {
     DEFAULT,
-    /** The bounds may cost many times as much as deriving every set. */
+    /** The bounds may cost many times as much as deriving every set, and no family is derived in lanes. */
     ALWAYS_BOUNDS,
     /** The same with a tiny work limit, so that jobs return most of their trees as subproblems. */
     EARLY_SPLITS,
     /** No search uses the bounds, and the work limit is tiny. */
     ENUMERATION,
-    /** The bounds fail their trial, and the work limit and the groups of hypotheses are tiny. */
+    /** The bounds fail their trial, no family is derived in lanes, and the work limit and the groups of hypotheses are tiny. */
     DIVIDED_LISTINGS,
     /** The bounds fail their trial, so that listings gather the witnesses. Rechecks split early. */
     LISTINGS;
@@ -36,6 +36,7 @@ public enum JobLimits {
         Job.Builder job = SolverCodec.parseMessage(Job.parser(), solve.job()).toBuilder();
         job.setWorkPerSet(WORK_PER_SET_FACTOR * job.getWorkPerSet());
         job.setEnumerates(job.getEnumerates() || this == ENUMERATION);
+        job.setAvoidsLanes(this == ALWAYS_BOUNDS || this == EARLY_SPLITS || this == DIVIDED_LISTINGS);
         if (this == LISTINGS || this == DIVIDED_LISTINGS) {
             job.setMaxTrialWork(Math.min(1, job.getMaxTrialWork()));
         }

@@ -1,7 +1,8 @@
 package org.ldfi.differential;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.meshfile.MeshFile;
@@ -41,8 +42,9 @@ class UnreachedFamilyTest {
               v4: {endpoints: {e0: {}}}
             """;
 
-    @Test
-    void familyWhoseFailuresVanishWithNarrowerWindowsPasses() {
+    @ParameterizedTest
+    @EnumSource(names = {"DEFAULT", "ALWAYS_BOUNDS"})
+    void familyWhoseFailuresVanishWithNarrowerWindowsPasses(JobLimits limits) {
         Mesh mesh = MeshFile.parse(MESH, "unreached.yaml");
         SearchOptions options = new OptionsBuilder(mesh.requests(), 3)
                 .setAuditCount(0)
@@ -52,7 +54,9 @@ class UnreachedFamilyTest {
                 .build();
         Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
 
-        new SimulatedCampaign(search, () -> new Emulator(mesh), 1).runToEnd(unused -> {});
+        new SimulatedCampaign(search, () -> new Emulator(mesh), 1)
+                .setJobLimits(limits)
+                .runToEnd(unused -> {});
 
         OracleAnswers.ofMesh(mesh, options).assertEqualSets(search);
     }

@@ -57,7 +57,7 @@ final class FamilySolver implements FamilySearch.Listener {
                 workspace.domain.index(), job, () -> loadKnownSets(workspace, job, smallerSets));
         FamilySearch search = workspace.getFamilySearch();
         if (sought == null) {
-            search.selectFailureGoal(job.getIsDetermined());
+            search.selectFailureGoal(job.getIsDetermined(), job.getAvoidsLanes());
         } else {
             search.selectHypothesisGoal(sought);
         }

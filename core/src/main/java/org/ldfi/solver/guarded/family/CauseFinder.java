@@ -34,9 +34,9 @@ final class CauseFinder {
     private static final int MAX_TRACE_COUNT = 200;
 
     /** The tracer compares only the end of a timed span with that of its child, so the times need only keep that order. */
-    private static final long ROOT_END_MS = 1L << 60;
+    static final long ROOT_END_MS = 1L << 60;
 
-    private static final long END_DISTANCE_MS = 1L << 40;
+    static final long END_DISTANCE_MS = 1L << 40;
 
     /** @param differingUsage if there is no one cause, has bits in the regions whose faults may decide it */
     record Outcome(@Nullable Cause cause, int differingUsage, IntList tiedSlots) {}
@@ -82,9 +82,7 @@ final class CauseFinder {
             Cause cause;
             try {
                 int root = roots.getInt(chooseOption(roots.size(), () -> graph.getUsage(roots.getInt(0))));
-                cause = FailurePath.traceFailure(createNode(new Item(program.root.shape(), root, 0), ROOT_END_MS, true))
-                        .cause()
-                        .withoutFormerIds();
+                cause = traceCause(createNode(new Item(program.root.shape(), root, 0), ROOT_END_MS, true));
             } catch (TooManyVariantsException exception) {
                 break;
             }
@@ -99,6 +97,10 @@ final class CauseFinder {
             }
         }
         return new Outcome(null, differingUsage, IntList.of());
+    }
+
+    static Cause traceCause(TraceNode root) {
+        return FailurePath.traceFailure(root).cause().withoutFormerIds();
     }
 
     private int chooseOption(int optionCount, IntSupplier findDifferingUsage) {
@@ -148,7 +150,7 @@ final class CauseFinder {
             int previousUsage = differingUsage;
             differingUsage = graph.getUsage(parent.slot);
             IntPredicate isRead =
-                    isReadWhole ? result -> true : selectResults(parent.shape, graph.getResult(parent.slot));
+                    isReadWhole ? result -> true : selectResults(program, parent.shape, graph.getResult(parent.slot));
             variants = List.copyOf(listVariants(parent.slot, isRead, new Int2ObjectOpenHashMap<>()));
             variantsByListing.put(new Listing(parent.slot, isReadWhole), variants);
             differingUsage = previousUsage;
@@ -184,7 +186,7 @@ final class CauseFinder {
     }
 
     /** The tracer reads the failed children, those with their parent's result, and all children of a call or of the root. */
-    private IntPredicate selectResults(Shape shape, int ownResult) {
+    static IntPredicate selectResults(Program program, Shape shape, int ownResult) {
         if (Arrays.stream(shape.children)
                 .anyMatch(child -> child.kind == Shape.Kind.RPC
                         || child.kind == Shape.Kind.COUNTER_TEST
@@ -194,7 +196,7 @@ final class CauseFinder {
         return program.isFailure(ownResult) ? program::isFailure : result -> result == ownResult;
     }
 
-    private static boolean isAttemptGroup(Shape shape) {
+    static boolean isAttemptGroup(Shape shape) {
         return shape.spec.name().startsWith("(attempt-");
     }
 

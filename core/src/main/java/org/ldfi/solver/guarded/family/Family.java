@@ -48,6 +48,10 @@ record Family(
         return factors.stream().allMatch(Factor::isFixed);
     }
 
+    boolean hasOpenPool() {
+        return factors.stream().anyMatch(factor -> factor.isPool() && !factor.isFixed());
+    }
+
     Family withClasses(BitSet newClasses) {
         return new Family(factors, newClasses, windows, hasNewPools, sampleClass, needsAllFactors, conflicts, share);
     }

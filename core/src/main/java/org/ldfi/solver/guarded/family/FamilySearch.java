@@ -33,6 +33,12 @@ public final class FamilySearch {
     /** Filling this many ints of the graph takes about one unit of a {@link WorkMeter}. */
     private static final int INTS_PER_WORK_UNIT = 16;
 
+    /** An undecided family takes further analyses, so its sets are enumerated if that costs less than this many. */
+    private static final double ANALYSES_PER_ENUMERATION = 3;
+
+    /** The weight of each visit in the moving average of their work. */
+    private static final double ANALYSIS_WEIGHT = 0.25;
+
     private static final int WORK_PER_FAMILY = 50;
     private static final long WORK_PER_REPORTED_FAULT = 4;
 
@@ -49,28 +55,39 @@ public final class FamilySearch {
     private final WorkMeter meter;
     private final RunGraph graph;
     private final Analyzer analyzer;
+    private final SetEnumerator enumerator;
+
+    /** The moving averages of the work of a visit, for families without an open pool and for those with one. */
+    private final double[] analysisWorks = new double[2];
+
+    private boolean usesLanes;
 
     public FamilySearch(Program program, WorkMeter meter) {
         this.program = program;
         this.meter = meter;
         Runtime runtime = Runtime.getRuntime();
         long maxSize = runtime.maxMemory() / HEAP_DIVISOR / runtime.availableProcessors() / Integer.BYTES;
-        graph = new RunGraph((int) Math.max(MIN_GRAPH_SIZE, Math.min(MAX_GRAPH_SIZE, maxSize)));
+        int size = (int) Math.max(MIN_GRAPH_SIZE, Math.min(MAX_GRAPH_SIZE, maxSize));
+        graph = new RunGraph(size);
         analyzer = new Analyzer(program, graph);
+        enumerator = new SetEnumerator(program, size);
     }
 
     /**
      * Makes failures the goal.
      *
      * @param isDetermined whether it is known that no set of the size reaches a hypothesis
+     * @param avoidsLanes whether small families are analyzed too
      */
-    public void selectFailureGoal(boolean isDetermined) {
+    public void selectFailureGoal(boolean isDetermined, boolean avoidsLanes) {
+        usesLanes = !avoidsLanes;
         analyzer.seeksHypotheses = false;
         analyzer.evaluator.selectHypotheses(isDetermined, null);
     }
 
     /** The search then gives each set that may reach one of {@code sought} to {@link Listener#deriveSet}, and lists no failure. */
     public void selectHypothesisGoal(SoughtHypotheses sought) {
+        usesLanes = false;
         analyzer.seeksHypotheses = true;
         analyzer.evaluator.selectHypotheses(false, sought);
     }
@@ -111,15 +128,13 @@ public final class FamilySearch {
         families.forEach(family -> stack.addLast(FamilyCodec.decodeFamily(family, program, known.products)));
         long startCount = meter.getCount();
         while (!stack.isEmpty() && meter.getCount() - startCount <= workLimit) {
-            long startSize = graph.getAllocatedSize();
+            long startWork = getWork();
             if (analyzer.evaluator.sought != null && analyzer.evaluator.sought.isEmpty()) {
                 return List.of();
             }
             Family family = stack.removeLast();
             stack.addAll(visitFamily(family, size, known, listener));
-            meter.addWork(WORK_PER_FAMILY
-                    + family.conflicts().size()
-                    + (graph.getAllocatedSize() - startSize) / INTS_PER_WORK_UNIT);
+            meter.addWork(WORK_PER_FAMILY + family.conflicts().size() + (getWork() - startWork) / INTS_PER_WORK_UNIT);
         }
         return stack.stream()
                 .map(family -> FamilyCodec.encodeFamily(family, program))
@@ -136,9 +151,16 @@ public final class FamilySearch {
         List<Family> withPoints = CrashFamilies.replaceInstance(program, family, size, known);
         if (withPoints != null) {
             return withPoints;
+        } else if (usesLanes && enumerateSets(family, listener)) {
+            return List.of();
         }
         FamilyVisit visit = new FamilyVisit(analyzer, known.divisions, family);
+        long startSize = graph.getAllocatedSize();
         List<Family> parts = visit.decideClasses();
+        if (graph.getAllocatedSize() > startSize) {
+            int kind = family.hasOpenPool() ? 1 : 0;
+            analysisWorks[kind] += ANALYSIS_WEIGHT * (graph.getAllocatedSize() - startSize - analysisWorks[kind]);
+        }
         visit.failingClasses.forEach((cause, classes) -> reportProducts(family, classes, cause, listener));
         if (!visit.undecidedClasses.isEmpty()) {
             List<Fault> faults = family.factors().stream()
@@ -151,6 +173,29 @@ public final class FamilySearch {
             }
         }
         return parts;
+    }
+
+    /** Returns false if an analysis would probably be quicker. */
+    private boolean enumerateSets(Family family, Listener listener) {
+        List<SetEnumerator.Product> products = enumerator.enumerateSets(
+                family, ANALYSES_PER_ENUMERATION * analysisWorks[family.hasOpenPool() ? 1 : 0]);
+        for (SetEnumerator.Product product : products == null ? List.<SetEnumerator.Product>of() : products) {
+            reportProduct(
+                    product.factors().stream().map(this::listFaults).toList(),
+                    product.classes(),
+                    product.cause(),
+                    listener);
+        }
+        return products != null;
+    }
+
+    private void reportProduct(List<List<Fault>> factors, BitSet classes, Cause cause, Listener listener) {
+        factors.forEach(factor -> meter.addWork(WORK_PER_REPORTED_FAULT * factor.size()));
+        listener.acceptProduct(factors, classes, cause);
+    }
+
+    private long getWork() {
+        return graph.getAllocatedSize() + enumerator.getWork();
     }
 
     private int countMinCrashes(Family family, int size) {
@@ -190,8 +235,7 @@ public final class FamilySearch {
             Cause cause,
             Listener listener) {
         if (regions.isEmpty()) {
-            chosen.forEach(factor -> meter.addWork(WORK_PER_REPORTED_FAULT * factor.size()));
-            listener.acceptProduct(List.copyOf(chosen), classes, cause);
+            reportProduct(List.copyOf(chosen), classes, cause, listener);
             return;
         }
         regions.get(0).forEach((group, faults) -> {

@@ -109,7 +109,7 @@ final class FamilyVisit {
                 factors,
                 cell.classes,
                 hasNewPools ? analyzer.findReachableWindows(factors, cell.classes, cell.windows) : cell.windows,
-                cell.ranking != null || (hasNewPools && !hasOpenPool()));
+                cell.ranking != null || (hasNewPools && !family.hasOpenPool()));
     }
 
     /** Divides the faults instead, and returns their parts, if a sample of the undecided {@code classes} is undecided too. */
@@ -123,7 +123,7 @@ final class FamilyVisit {
                     family,
                     sample,
                     analyzer.analyzeFactors(
-                            family.factors(), sample, windows, family.needsAllFactors() && hasOpenPool()));
+                            family.factors(), sample, windows, family.needsAllFactors() && family.hasOpenPool()));
             if (!recordDecision(sampleDecision, sample)) {
                 return divideFaults(sampleDecision, sample);
             }
@@ -171,12 +171,8 @@ final class FamilyVisit {
                 : ((Decision.Undecided) decision).analysis();
     }
 
-    private boolean hasOpenPool() {
-        return family.factors().stream().anyMatch(factor -> factor.isPool() && !factor.isFixed());
-    }
-
     private boolean hasSeveralAttempts() {
-        return hasOpenPool()
+        return family.hasOpenPool()
                 || family.factors().stream().anyMatch(factor -> !factor.isPool() && !factor.faults().hasOneAttempt);
     }
 

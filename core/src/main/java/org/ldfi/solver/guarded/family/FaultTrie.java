@@ -3,7 +3,9 @@ package org.ldfi.solver.guarded.family;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -229,6 +231,20 @@ final class FaultTrie {
         return newBits == bits && Arrays.equals(children, newChildren)
                 ? this
                 : create(newBits, names, newChildren, names.length);
+    }
+
+    /** Returns a trie for each fault. */
+    List<FaultTrie> listSingletons() {
+        List<FaultTrie> singletons = new ArrayList<>();
+        for (int remaining = bits; remaining != 0; remaining &= remaining - 1) {
+            singletons.add(ofBits(Integer.lowestOneBit(remaining)));
+        }
+        for (int index = 0; index < names.length; index++) {
+            for (FaultTrie singleton : children[index].listSingletons()) {
+                singletons.add(ofChild(names[index], singleton));
+            }
+        }
+        return singletons;
     }
 
     /** Returns a part that is neither empty nor everything, cut at the first node that branches. Requires two faults. */

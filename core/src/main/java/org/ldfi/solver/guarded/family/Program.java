@@ -1,5 +1,6 @@
 package org.ldfi.solver.guarded.family;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -8,6 +9,7 @@ import org.ldfi.lineage.FailurePath;
 import org.ldfi.lineage.graph.AttemptFaults;
 import org.ldfi.lineage.graph.Bits;
 import org.ldfi.lineage.graph.Derivation;
+import org.ldfi.lineage.graph.Keys;
 import org.ldfi.lineage.graph.LineageGraph;
 import org.ldfi.lineage.graph.ResultTable;
 import org.ldfi.lineage.graph.Rule;
@@ -60,6 +62,7 @@ public final class Program {
     final BitSet guardedCounters = new BitSet();
 
     private final boolean[] isFailureByResult;
+    private final long[] keysByResult;
 
     /** @param requests one request of each class */
     public Program(LineageGraph graph, FaultFilter filter, int maxCrashes, List<Request> requests) {
@@ -94,6 +97,8 @@ public final class Program {
         for (int result = 0; result < isFailureByResult.length; result++) {
             isFailureByResult[result] = FailurePath.isFailure(results.getName(result));
         }
+        keysByResult = new long[results.size()];
+        Arrays.setAll(keysByResult, result -> Keys.hashText(results.getName(result)));
         sharedFaults = new SharedFaults(graph, filter, maxCrashes, compiler);
         pathFaults = new PathFaults(root.shape(), compiler.names, filter, trueClasses, getAllClasses());
         crashPoints = new CrashPoints(compiler, filter, sharedFaults, pathFaults);
@@ -117,6 +122,11 @@ public final class Program {
     /** Returns whether the tracer of causes takes {@code result} as a failure. */
     boolean isFailure(int result) {
         return result == Derivation.UNKNOWN || isFailureByResult[result];
+    }
+
+    /** Returns what a child with {@code slotKey} and {@code result} adds to the guard of its stage. */
+    long getGuardTerm(long slotKey, int result) {
+        return Keys.getGuardTerm(slotKey, keysByResult[result]);
     }
 
     /** Returns whether {@code shape} is a test that is false only while nothing has been added to a counter. */

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Derivation;
-import org.ldfi.lineage.graph.Keys;
 import org.ldfi.lineage.graph.ResultTable;
 import org.ldfi.lineage.graph.Rule;
 import org.ldfi.lineage.graph.State;
@@ -35,7 +34,6 @@ final class RuleEvaluator {
 
     private final Evaluator evaluator;
     private final RunGraph graph;
-    private final long[] resultKeys;
 
     private int[] slots = new int[64];
     private long[] guards = new long[slots.length];
@@ -47,8 +45,6 @@ final class RuleEvaluator {
     RuleEvaluator(Evaluator evaluator) {
         this.evaluator = evaluator;
         graph = evaluator.graph;
-        resultKeys = new long[evaluator.program.results.size()];
-        Arrays.setAll(resultKeys, result -> Keys.hashText(evaluator.program.results.getName(result)));
     }
 
     /** Discards what an abandoned evaluation has left. */
@@ -311,7 +307,7 @@ final class RuleEvaluator {
         } else if (guard == STOPPED || result == ResultTable.CRASHED) {
             return STOPPED;
         }
-        return guard == ANY_GUARD ? guard : guard + Keys.getGuardTerm(slotKey, resultKeys[result]);
+        return guard == ANY_GUARD ? guard : guard + evaluator.program.getGuardTerm(slotKey, result);
     }
 
     /** Returns the first index from {@code start} that has {@code guard}, which must exist. */

@@ -20,7 +20,7 @@
  *
  * <p>Mid-run crashes start as a pool of instances, and become regions once the instances are decided. Their failing sets are derived one by one.
  *
- * <p>The divisions affect only the time, provided that the parts cover the family. A single set that the ranges
- * cannot decide is derived exactly.
+ * <p>The divisions affect only the time, provided that the parts cover the family. Once a family is small, each of its
+ * sets is derived exactly for all classes at once, with one class in each <em>lane</em>.
  */
 package org.ldfi.solver.guarded.family;
