@@ -137,6 +137,9 @@ final class OtlpReader {
     }
 
     private String readText() {
+        if (json.currentToken() == JsonToken.VALUE_NUMBER_FLOAT) {
+            return TraceReader.formatNumber(json.getDoubleValue());
+        }
         return json.currentToken().isScalarValue() ? json.getValueAsString("") : "";
     }
 

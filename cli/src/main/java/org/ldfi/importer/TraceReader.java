@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.commons.lang3.StringUtils;
+import org.apache.commons.lang3.Strings;
 import org.ldfi.importer.TraceSpan.Kind;
 import org.ldfi.model.InputException;
 import tools.jackson.databind.JsonNode;
@@ -43,6 +44,11 @@ final class TraceReader {
 
     static InputException createUnknownFormatError(String location) {
         return new InputException(location + ": unknown format; " + Importer.EXPECTED_FORMATS);
+    }
+
+    /** A tool that has only floating-point numbers writes a kind or a status as {@code 2.0}. */
+    static String formatNumber(double value) {
+        return Strings.CS.removeEnd(Double.toString(value), ".0");
     }
 
     static String findInstance(Map<String, String> resource) {
@@ -102,8 +108,11 @@ final class TraceReader {
     private static Map<String, String> convertJaegerTags(JsonNode owner) {
         Map<String, String> tags = new HashMap<>();
         owner.path("tags")
-                .forEach(tag ->
-                        tags.put(tag.path("key").asString(""), tag.path("value").asString("")));
+                .forEach(tag -> tags.put(
+                        tag.path("key").asString(""),
+                        tag.path("value").isFloatingPointNumber()
+                                ? formatNumber(tag.path("value").asDouble(0))
+                                : tag.path("value").asString("")));
         return tags;
     }
 

@@ -16,9 +16,25 @@ import org.ldfi.mesh.Result;
 
 /** Writes the replicas, timeouts and retries of a mesh as Deployments and VirtualServices, with one route for each caller and policy. */
 final class ConfigExporter {
+    private static final String OUTLIER_RULE = """
+            ---
+            kind: DestinationRule
+            spec:
+              host: %s
+              workloadSelector: {matchLabels: {app: %s}}
+              trafficPolicy:
+                connectionPool: {http: {maxRetries: %d}}
+                outlierDetection: {consecutive5xxErrors: %d, maxEjectionPercent: 100}
+            """;
+    private static final String BREAKER_PROPERTIES = """
+            ---
+            spring.application.name: %s
+            resilience4j.circuitbreaker.instances.%s: {slidingWindowSize: %d, failureRateThreshold: 100}
+            """;
+
     private ConfigExporter() {}
 
-    /** {@code exportsLimits} adds DestinationRules with the retry budgets, and with the circuit breakers as outlier detection. */
+    /** {@code exportsLimits} adds DestinationRules with the retry budgets, and with the circuit breakers as outlier detection. That cannot express a threshold below the number of replicas, which goes into Resilience4j properties. */
     static Path exportResources(Mesh mesh, boolean exportsLimits, Path file) throws IOException {
         Map<String, Set<String>> routesByService = new TreeMap<>();
         Map<String, Integer> budgetsByService = new TreeMap<>();
@@ -53,21 +69,14 @@ final class ConfigExporter {
                         .formatted(service, limit)));
         Map<String, Integer> replicaCounts =
                 mesh.services().stream().collect(Collectors.toMap(Mesh.Service::name, Mesh.Service::replicas));
-        thresholdsByCaller.forEach((caller, thresholds) ->
-                thresholds.forEach((callee, threshold) -> text.append("""
-                ---
-                kind: DestinationRule
-                spec:
-                  host: %s
-                  workloadSelector: {matchLabels: {app: %s}}
-                  trafficPolicy:
-                    connectionPool: {http: {maxRetries: %d}}
-                    outlierDetection: {consecutive5xxErrors: %d, maxEjectionPercent: 100}
-                """.formatted(
+        thresholdsByCaller.forEach((caller, thresholds) -> thresholds.forEach((callee, threshold) -> text.append(
+                threshold < replicaCounts.get(callee)
+                        ? BREAKER_PROPERTIES.formatted(caller, callee, threshold)
+                        : OUTLIER_RULE.formatted(
                                 callee,
                                 caller,
                                 budgetsByService.getOrDefault(callee, 0),
-                                Math.max(1, threshold / replicaCounts.get(callee))))));
+                                threshold / replicaCounts.get(callee)))));
         return Files.writeString(file, text);
     }
 

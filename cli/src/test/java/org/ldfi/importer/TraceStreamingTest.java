@@ -40,6 +40,15 @@ class TraceStreamingTest {
     }
 
     @Test
+    void kindWithADecimalPointGivesTheSameDraft() throws IOException {
+        String text = Files.readString(SAMPLE).replaceAll("(\"kind\": ?\\d)", "$1.0");
+
+        assertThat(text).contains("2.0");
+        assertThat(importDraft(Files.writeString(directory.resolve("floats"), text)))
+                .isEqualTo(importDraft(SAMPLE));
+    }
+
+    @Test
     void fileOver32MebibytesIsRead() throws IOException {
         String text = String.join(" ".repeat(17 << 20), Files.readAllLines(SAMPLE));
 
