@@ -15,7 +15,6 @@ import org.ldfi.solver.guarded.family.FamilySearch;
 import org.ldfi.solver.guarded.family.KnownSets;
 import org.ldfi.solver.guarded.family.SoughtHypotheses;
 import org.ldfi.solver.guarded.proto.FamilyMessage;
-import org.ldfi.solver.guarded.proto.HypothesisGroup;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.Subproblem;
 
@@ -62,16 +61,19 @@ final class FamilySolver implements FamilySearch.Listener {
             search.selectHypothesisGoal(sought);
         }
         List<FamilyMessage> remaining = search.searchFamilies(
-                job.hasSubproblem() ? job.getSubproblem().getFamiliesList() : search.listRoots(job.getSize()),
+                listFamilies(search, job),
                 job.getSize(),
                 known,
                 job.getWorkLimit() / WORK_LIMIT_DIVISOR,
                 listener);
-        return remaining.isEmpty()
-                ? List.of()
-                : List.of(createSubproblem(workspace.domain.index(), remaining).toBuilder()
-                        .setHypotheses(sought == null ? HypothesisGroup.getDefaultInstance() : sought.toMessage())
-                        .build());
+        return remaining.isEmpty() ? List.of() : List.of(createSubproblem(workspace.domain.index(), remaining));
+    }
+
+    private static List<FamilyMessage> listFamilies(FamilySearch search, Job job) {
+        if (job.getSubproblem().hasDeferredFamilies()) {
+            return search.listRoots(job.getSubproblem().getDeferredFamilies());
+        }
+        return job.hasSubproblem() ? job.getSubproblem().getFamiliesList() : search.listRoots(job.getSize());
     }
 
     static Subproblem createSubproblem(int domainIndex, List<FamilyMessage> families) {

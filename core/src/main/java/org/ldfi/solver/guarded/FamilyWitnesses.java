@@ -1,5 +1,7 @@
 package org.ldfi.solver.guarded;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -10,6 +12,7 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.guarded.family.FamilySearch;
 import org.ldfi.solver.guarded.family.SoughtHypotheses;
+import org.ldfi.solver.guarded.proto.FamilyList;
 import org.ldfi.solver.guarded.proto.HypothesisGroup;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
@@ -26,6 +29,7 @@ final class FamilyWitnesses implements FamilySearch.Listener {
     private final CandidateSet candidates;
     private final JobAnswer.Builder answer;
     private final SoughtHypotheses sought;
+    private final LongSet reportedKeys = new LongOpenHashSet();
 
     private FamilyWitnesses(Workspace workspace, Job job, CandidateSet candidates, JobAnswer.Builder answer) {
         this.workspace = workspace;
@@ -53,7 +57,16 @@ final class FamilyWitnesses implements FamilySearch.Listener {
             return divideGoal(workspace, job);
         }
         FamilyWitnesses listener = new FamilyWitnesses(workspace, job, candidates, answer);
-        return FamilySolver.searchFamilies(workspace, job, smallerSets, listener.sought, listener);
+        List<Subproblem> remaining = FamilySolver.searchFamilies(workspace, job, smallerSets, listener.sought, listener);
+        if (workspace.options.filter().hasMidRunCrash()) {
+            answer.setOmitsDeferredFamilies(true);
+        } else {
+            FamilyList deferred = workspace.getFamilySearch().encodeDeferredFamilies();
+            if (deferred.getMembersCount() > 0) {
+                answer.addDeferredFamilies(deferred.toBuilder().setDomainIndex(workspace.domain.index()));
+            }
+        }
+        return remaining;
     }
 
     private static List<Subproblem> divideGoal(Workspace workspace, Job job) {
@@ -108,8 +121,8 @@ final class FamilyWitnesses implements FamilySearch.Listener {
             if (candidates.needsWitness(hypothesis.key())) {
                 continue;
             }
-            sought.excludeRuns(hypothesis.rule(), hypothesis.key());
-            if (sought.markWitnessed(hypothesis.key())) {
+            sought.markWitnessed(hypothesis.rule(), hypothesis.key());
+            if (reportedKeys.add(hypothesis.key())) {
                 answer.addWitnessedHypothesesBuilder().setKey(hypothesis.key());
             }
         }

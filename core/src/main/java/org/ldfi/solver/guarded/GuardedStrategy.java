@@ -58,6 +58,9 @@ public final class GuardedStrategy implements Strategy {
     /** By size, the sets that are left to decide, if a listing has named them all. */
     private final Map<Integer, UndeterminedSets> listingsBySize = new HashMap<>();
 
+    /** By size, the families outside of which every set is determined. */
+    private final Map<Integer, DeferredFamilies> deferredFamiliesBySize = new HashMap<>();
+
     /** The sizes whose early audit found too few sets that derive success. They are audited again once they are determined. */
     private final BitSet shortAuditSizes = new BitSet();
 
@@ -247,8 +250,11 @@ public final class GuardedStrategy implements Strategy {
         if (!openQuestions.isEmpty() || enumeratedSize == options.maxFaults()) {
             return;
         }
-        if (getRequestClasses().size() != publishedClassCount && store.hasIncompleteRun()) {
-            forgetIncompleteRunsOfOtherRequests();
+        if (getRequestClasses().size() != publishedClassCount) {
+            deferredFamiliesBySize.clear();
+            if (store.hasIncompleteRun()) {
+                forgetIncompleteRunsOfOtherRequests();
+            }
         }
         context.publishDelta(store.drainDelta());
         publishedClassCount = getRequestClasses().size();
@@ -363,7 +369,12 @@ public final class GuardedStrategy implements Strategy {
     }
 
     private void askQuestion(Question question, boolean isOptional) {
-        openQuestions.add(new OpenQuestion(question, planner.openBatch(question), isOptional));
+        JobBatch batch = planner.openBatch(question);
+        DeferredFamilies deferred = deferredFamiliesBySize.get(question.size());
+        if (question instanceof Question.Listing && deferred != null) {
+            batch.restrictListing(deferred);
+        }
+        openQuestions.add(new OpenQuestion(question, batch, isOptional));
     }
 
     private void askForAudits(int size) {
@@ -435,6 +446,7 @@ public final class GuardedStrategy implements Strategy {
 
     private void markDetermined(int size) {
         determinedSize = Math.max(determinedSize, size);
+        deferredFamiliesBySize.remove(size);
         completeNextSize();
     }
 
@@ -447,8 +459,11 @@ public final class GuardedStrategy implements Strategy {
         if (batch.getUndeterminedSets().isComplete()) {
             listingsBySize.put(size, batch.getUndeterminedSets());
         }
-        if (batch.getCandidateCount() == 0 && listing.witnessedKeys().isEmpty() && size == determinedSize + 1) {
+        boolean isProof = listing.witnessedKeys().isEmpty() && size == determinedSize + 1;
+        if (isProof && batch.getCandidateCount() == 0) {
             markDetermined(size);
+        } else if (isProof && batch.getDeferredFamilies().isComplete()) {
+            deferredFamiliesBySize.put(size, batch.getDeferredFamilies());
         }
         if (size == 0) {
             planWitnesses();

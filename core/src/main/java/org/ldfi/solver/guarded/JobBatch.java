@@ -37,6 +37,7 @@ final class JobBatch {
 
     private final UndeterminedSets undeterminedSets = new UndeterminedSets();
 
+    private final DeferredFamilies deferredFamilies = new DeferredFamilies();
     private int candidateCount;
     private long workCount;
     private double exhaustiveWork;
@@ -107,6 +108,15 @@ final class JobBatch {
         return undeterminedSets;
     }
 
+    DeferredFamilies getDeferredFamilies() {
+        return deferredFamilies;
+    }
+
+    /** See {@link JobTree#restrictListing}. */
+    void restrictListing(DeferredFamilies families) {
+        tree.restrictListing(families);
+    }
+
     int getCandidateCount() {
         return candidateCount;
     }
@@ -148,6 +158,7 @@ final class JobBatch {
         }
         tree.acceptAnswer(jobId, answer);
         undeterminedSets.addAnswer(answer);
+        deferredFamilies.addAnswer(answer);
         answerCount++;
         setCount += answer.getFailingSetCount();
         candidateCount += answer.getCandidateCount() + answer.getProbedKeysCount() / 2;

@@ -106,9 +106,11 @@ final class JobSolver {
     }
 
     private List<Subproblem> listWitnesses(Workspace workspace, CandidateSet candidates) {
-        return job.getSize() > 0 && workspace.supportsFamilies(job.getSize())
-                ? FamilyWitnesses.findWitnesses(workspace, job, smallerSets, candidates, answer.message)
-                : ListingGoal.listSets(workspace, job, candidates, answer);
+        if (job.getSize() > 0 && workspace.supportsFamilies(job.getSize())) {
+            return FamilyWitnesses.findWitnesses(workspace, job, smallerSets, candidates, answer.message);
+        }
+        answer.message.setOmitsDeferredFamilies(true);
+        return ListingGoal.listSets(workspace, job, candidates, answer);
     }
 
     private void findWitnesses(Workspace workspace) {

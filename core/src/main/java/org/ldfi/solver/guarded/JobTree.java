@@ -6,10 +6,12 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Keys;
 import org.ldfi.solver.ProofProgress;
 import org.ldfi.solver.StrategyContext;
@@ -37,6 +39,7 @@ final class JobTree {
 
     private final List<JobAnswer> answers = new ArrayList<>();
     private final LongSet witnessedKeys;
+    private @Nullable DeferredFamilies deferredFamilies;
 
     /** Opens {@code partCount} jobs that divide the rules, the rechecked sets, or the samples of an audit. */
     JobTree(StrategyContext context, Job template, int partCount) {
@@ -102,16 +105,47 @@ final class JobTree {
         }
 
         // Subproblems can overlap, so their shares are scaled down until they add up to at most that of the job.
-        double totalShare = answer.getSubproblemsList().stream()
-                .mapToDouble(Subproblem::getShare)
-                .sum();
+        List<Subproblem> subproblems = listSubproblems(job, answer);
+        double totalShare = subproblems.stream().mapToDouble(Subproblem::getShare).sum();
         double factor = Math.min(1, getShare(job) / totalShare);
-        for (Subproblem subproblem : answer.getSubproblemsList()) {
+        for (Subproblem subproblem : subproblems) {
             pendingJobs.push(job.toBuilder()
                     .clearWitnessedKeys()
                     .setSubproblem(subproblem.toBuilder().setShare(factor * subproblem.getShare()))
                     .build());
         }
+    }
+
+    /**
+     * Makes the searches for hypotheses start from {@code families}. If those are many, only the first group of each domain does, because the
+     * others need few divisions. Call it before the first answer.
+     */
+    void restrictListing(DeferredFamilies families) {
+        deferredFamilies = families;
+    }
+
+    private List<Subproblem> listSubproblems(Job job, JobAnswer answer) {
+        List<Subproblem> subproblems = new ArrayList<>();
+        BitSet restrictedDomains = new BitSet();
+        for (Subproblem subproblem : answer.getSubproblemsList()) {
+            int domainIndex = subproblem.getDomainIndex();
+            if (job.getSubproblem().hasHypotheses()) {
+                subproblems.add(subproblem.toBuilder()
+                        .setHypotheses(job.getSubproblem().getHypotheses())
+                        .build());
+            } else if (deferredFamilies != null && subproblem.hasHypotheses() && (deferredFamilies.isSmall() || !restrictedDomains.get(domainIndex))) {
+                restrictedDomains.set(domainIndex);
+                deferredFamilies
+                        .listFamilies(domainIndex)
+                        .forEach(list -> subproblems.add(subproblem.toBuilder()
+                                .clearFamilies()
+                                .setDeferredFamilies(list)
+                                .build()));
+            } else {
+                subproblems.add(subproblem);
+            }
+        }
+        return subproblems;
     }
 
     /** Opens the next pending job, and divides it as far as the pending jobs are fewer than {@code freeCount}. */

@@ -129,7 +129,7 @@ final class Analyzer {
         for (int index = 0; index < graph.getSlotCount(table); index++) {
             int slot = graph.getSlot(table, index);
             boolean isRefuted = windows.size() > 0
-                    && (orderCheck.contradictsFinalTest(slot) || (isGoal(slot) && orderCheck.hasUnmetNeed(slot)));
+                    && (orderCheck.contradictsFinalTest(slot) || ((isGoal(slot) || graph.isDeferred(slot)) && orderCheck.hasUnmetNeed(slot)));
             if (!isRefuted) {
                 (graph.getUsage(slot) != regions.fullUsage ? partialSlots : isGoal(slot) ? goalSlots : otherSlots)
                         .add(slot);
@@ -155,9 +155,14 @@ final class Analyzer {
         return counterBounds.narrowWindows(windows, coveringSlots, isSelected);
     }
 
+    /** Returns the slots with the full usage whose runs are {@linkplain SoughtHypotheses deferred}. */
+    IntList listDeferredSlots(Analysis analysis) {
+        return IntArrayList.toList(analysis.otherSlots().intStream().filter(graph::isDeferred));
+    }
+
     private boolean isGoal(int slot) {
         return seeksHypotheses
-                ? graph.reachesHypothesis(slot)
+                ? graph.reachesHypothesis(slot) && !graph.isDeferred(slot)
                 : !graph.reachesHypothesis(slot) && graph.getResult(slot) != ResultTable.PASS;
     }
 }

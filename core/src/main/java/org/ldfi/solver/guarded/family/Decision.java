@@ -8,6 +8,9 @@ sealed interface Decision {
     /** No set reaches the goal of the search. */
     record Pass() implements Decision {}
 
+    /** No set reaches the goal, unless it also reaches a hypothesis that has a witness. Some may do the latter. */
+    record Deferral() implements Decision {}
+
     /** Every set is minimal and fails with {@code cause}, for the classes whose attributes allow its faults to be reached. */
     record Failure(Cause cause) implements Decision {}
 

@@ -72,9 +72,9 @@ final class Evaluator {
         modeHash = HashCommon.murmurHash3(isDetermined ? 1L : sought == null ? 0L : 2L);
     }
 
-    /** Returns whether the hypothesis {@code key} of {@code rule} gets the {@link RunGraph#HYPOTHESIS_BIT}. */
-    boolean marksHypothesis(Rule rule, long key) {
-        return sought == null || sought.contains(rule, key);
+    /** Returns the bits that the label of a run gets at the hypothesis {@code key} of {@code rule}. */
+    int getHypothesisBits(Rule rule, long key) {
+        return sought == null ? RunGraph.HYPOTHESIS_BIT : sought.getLabelBits(rule, key);
     }
 
     void selectClasses(BitSet classes) {

@@ -15,9 +15,11 @@ final class FamilyCodec {
     private FamilyCodec() {}
 
     static FamilyMessage encodeFamily(Family family, Program program) {
+        boolean isUnbounded = family.windows().hasSameFields(Windows.createUnbounded(program.targetThresholdCount));
         FamilyMessage.Builder message = FamilyMessage.newBuilder()
                 .addAllClasses(LongArrayList.wrap(family.classes().toLongArray()))
-                .addAllWindows(IntArrayList.wrap(family.windows().fields()))
+                .setHasUnboundedWindows(isUnbounded)
+                .addAllWindows(isUnbounded ? List.of() : IntArrayList.wrap(family.windows().fields()))
                 .setHasNarrowWindows(!family.hasNewPools())
                 .setSampleClass(family.sampleClass())
                 .setShare(family.share());
@@ -66,7 +68,7 @@ final class FamilyCodec {
                         .map(factor -> new Family.Factor(getTrie(factor.getTrie(), tries, program), factor.getCount()))
                         .toList(),
                 BitSet.valueOf(new LongArrayList(message.getClassesList()).toLongArray()),
-                new Windows(new IntArrayList(message.getWindowsList()).toIntArray()),
+                message.getHasUnboundedWindows() ? Windows.createUnbounded(program.targetThresholdCount) : new Windows(new IntArrayList(message.getWindowsList()).toIntArray()),
                 !message.getHasNarrowWindows(),
                 message.getSampleClass(),
                 false,

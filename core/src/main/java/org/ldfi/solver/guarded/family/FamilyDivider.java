@@ -51,14 +51,16 @@ final class FamilyDivider {
         return applySplit(family, halveFactor(listOpenFactors(family.factors()).get(0)));
     }
 
-    /** Returns {@code family} without the path faults that no run in the goal slots of its {@code analysis} reaches. */
+    /** Returns {@code family} without the path faults that no run in the goal slots or the deferred slots of its {@code analysis} reaches. */
     Family restrictToGoal(Family family, Analysis analysis) {
         Family restricted = family;
+        IntList slots = analyzer.listDeferredSlots(analysis);
+        slots.addAll(analysis.goalSlots());
         for (int index = 0; index < family.factors().size(); index++) {
             Factor factor = family.factors().get(index);
             if (!factor.isPool() && !factor.isFixed()) {
                 restricted = restricted.withFaults(
-                        index, createCollector(analysis, factor).collectFaults(analysis.goalSlots()));
+                        index, createCollector(analysis, factor).collectFaults(slots));
             }
         }
         return restricted;

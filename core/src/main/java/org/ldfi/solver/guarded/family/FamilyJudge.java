@@ -20,7 +20,7 @@ final class FamilyJudge {
     /** @param analysis that of {@code family} for {@code classes} */
     Decision decideFamily(Family family, BitSet classes, Analysis analysis) {
         if (!analysis.mayReachGoal()) {
-            return new Decision.Pass();
+            return analyzer.listDeferredSlots(analysis).isEmpty() ? new Decision.Pass() : new Decision.Deferral();
         } else if (analyzer.seeksHypotheses || !analysis.otherSlots().isEmpty() || !isProduct(family)) {
             return new Decision.Undecided(analysis);
         }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.ldfi.model.Cause;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
 import org.ldfi.solver.guarded.family.Family.Factor;
+import org.ldfi.solver.guarded.proto.FamilyList;
 import org.ldfi.solver.guarded.proto.FamilyMessage;
 
 /**
@@ -55,6 +57,7 @@ public final class FamilySearch {
     private final WorkMeter meter;
     private final RunGraph graph;
     private final Analyzer analyzer;
+    private final List<Family> deferredFamilies = new ArrayList<>();
     private final SetEnumerator enumerator;
 
     /** The moving averages of the work of a visit, for families without an open pool and for those with one. */
@@ -94,15 +97,7 @@ public final class FamilySearch {
 
     /** Returns a family for each number of shared faults, crashing instances and other path faults in sets of {@code size} faults. */
     public List<FamilyMessage> listRoots(int size) {
-        Family all = new Family(
-                List.of(),
-                program.getAllClasses(),
-                Windows.createUnbounded(program.targetThresholdCount),
-                true,
-                -1,
-                false,
-                List.of(),
-                1);
+        Family all = createTemplate();
         List<Family> roots = new ArrayList<>();
         for (int crashCount = size; crashCount >= 0; crashCount--) {
             for (int instanceCount = Math.min(1, crashCount); instanceCount <= crashCount; instanceCount++) {
@@ -116,8 +111,30 @@ public final class FamilySearch {
                 }
             }
         }
-        return all.divideShare(roots).stream()
-                .map(root -> FamilyCodec.encodeFamily(root, program))
+        return encodeFamilies(all.divideShare(roots));
+    }
+
+    /** Returns the families that {@link #encodeDeferredFamilies} has returned at an earlier lineage version. */
+    public List<FamilyMessage> listRoots(FamilyList deferred) {
+        return encodeFamilies(FamilyListCodec.decodeFamilies(deferred, program, createTemplate()));
+    }
+
+    /**
+     * Returns families that hold each set which the last search for witnesses has {@linkplain SoughtHypotheses deferred} or derived. Requires
+     * a program without mid-run crashes.
+     */
+    public FamilyList encodeDeferredFamilies() {
+        return FamilyListCodec.encodeFamilies(deferredFamilies, program);
+    }
+
+    private Family createTemplate() {
+        Windows windows = Windows.createUnbounded(program.targetThresholdCount);
+        return new Family(List.of(), program.getAllClasses(), windows, true, -1, false, List.of(), 1);
+    }
+
+    private List<FamilyMessage> encodeFamilies(Collection<Family> families) {
+        return families.stream()
+                .map(family -> FamilyCodec.encodeFamily(family, program))
                 .toList();
     }
 
@@ -126,19 +143,15 @@ public final class FamilySearch {
             List<FamilyMessage> families, int size, KnownSets known, long workLimit, Listener listener) {
         Deque<Family> stack = new ArrayDeque<>();
         families.forEach(family -> stack.addLast(FamilyCodec.decodeFamily(family, program, known.products)));
+        deferredFamilies.clear();
         long startCount = meter.getCount();
         while (!stack.isEmpty() && meter.getCount() - startCount <= workLimit) {
             long startWork = getWork();
-            if (analyzer.evaluator.sought != null && analyzer.evaluator.sought.isEmpty()) {
-                return List.of();
-            }
             Family family = stack.removeLast();
             stack.addAll(visitFamily(family, size, known, listener));
             meter.addWork(WORK_PER_FAMILY + family.conflicts().size() + (getWork() - startWork) / INTS_PER_WORK_UNIT);
         }
-        return stack.stream()
-                .map(family -> FamilyCodec.encodeFamily(family, program))
-                .toList();
+        return encodeFamilies(stack);
     }
 
     /** Returns the parts of a family that are left to search. */
@@ -154,7 +167,7 @@ public final class FamilySearch {
         } else if (usesLanes && enumerateSets(family, listener)) {
             return List.of();
         }
-        FamilyVisit visit = new FamilyVisit(analyzer, known.divisions, family);
+        FamilyVisit visit = new FamilyVisit(analyzer, known.getDivisions(analyzer.evaluator.sought), family);
         long startSize = graph.getAllocatedSize();
         List<Family> parts = visit.decideClasses();
         if (graph.getAllocatedSize() > startSize) {
@@ -162,6 +175,10 @@ public final class FamilySearch {
             analysisWorks[kind] += ANALYSIS_WEIGHT * (graph.getAllocatedSize() - startSize - analysisWorks[kind]);
         }
         visit.failingClasses.forEach((cause, classes) -> reportProducts(family, classes, cause, listener));
+        BitSet deferredClasses = ClassSets.unite(visit.deferredClasses, visit.undecidedClasses);
+        if (analyzer.seeksHypotheses && !deferredClasses.isEmpty()) {
+            deferredFamilies.add(family.withClasses(deferredClasses));
+        }
         if (!visit.undecidedClasses.isEmpty()) {
             List<Fault> faults = family.factors().stream()
                     .flatMap(factor -> listFaults(factor.faults()).stream())

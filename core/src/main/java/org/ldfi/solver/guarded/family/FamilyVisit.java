@@ -26,6 +26,9 @@ final class FamilyVisit {
     /** The classes for which the ranges cannot decide the family's only set. */
     final BitSet undecidedClasses = new BitSet();
 
+    /** The classes for which the decision was a {@link Decision.Deferral}. */
+    final BitSet deferredClasses = new BitSet();
+
     private final Analyzer analyzer;
     private final Program program;
     private final FamilyJudge judge;
@@ -158,6 +161,8 @@ final class FamilyVisit {
     private boolean recordDecision(Decision decision, BitSet classes) {
         if (decision instanceof Decision.Failure failure) {
             failingClasses.merge(failure.cause(), classes, ClassSets::unite);
+        } else if (decision instanceof Decision.Deferral) {
+            deferredClasses.or(classes);
         } else if (!(decision instanceof Decision.Pass)) {
             return false;
         }

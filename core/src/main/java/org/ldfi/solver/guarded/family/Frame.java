@@ -8,7 +8,8 @@ import org.ldfi.solver.guarded.family.Program.Node;
 
 /** The inputs and the growing table of the span that the {@link Evaluator} is in. There is one frame for each depth, and it is reused. */
 final class Frame {
-    static final int LABEL_BITS = RunGraph.USAGE_MASK | RunGraph.HYPOTHESIS_BIT | RunGraph.LOSS_MASK;
+    private static final int HYPOTHESIS_BITS = RunGraph.HYPOTHESIS_BIT | RunGraph.DEFERRED_BIT;
+    static final int LABEL_BITS = RunGraph.USAGE_MASK | HYPOTHESIS_BITS | RunGraph.LOSS_MASK;
 
     final RunGraph graph;
 
@@ -87,7 +88,7 @@ final class Frame {
             return -1;
         }
         return regions.fitsCapacity(usage, capacity) && lossBits <= sharedFaults.maxLossBits
-                ? usage | lossBits | ((leftBits | rightBits) & RunGraph.HYPOTHESIS_BIT)
+                ? usage | lossBits | ((leftBits | rightBits) & HYPOTHESIS_BITS)
                 : -1;
     }
 
@@ -108,11 +109,11 @@ final class Frame {
      *
      * @param endsAtOnce false if they never end
      */
-    void addHypothesis(int prefix, boolean isMarked, boolean endsAtOnce) {
+    void addHypothesis(int prefix, int hypothesisBits, boolean endsAtOnce) {
         addEnd(
                 RunGraph.createLabel(
                         Derivation.UNKNOWN,
-                        (graph.getLabel(prefix) & LABEL_BITS) | (isMarked ? RunGraph.HYPOTHESIS_BIT : 0)),
+                        (graph.getLabel(prefix) & LABEL_BITS) | hypothesisBits),
                 endsAtOnce ? RunGraph.SEQUENCE : RunGraph.DETACHED,
                 Shape.NO_ID,
                 endsAtOnce ? prefix : RunGraph.START,

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Keys;
 import org.ldfi.model.Fault;
 
@@ -150,7 +152,7 @@ public final class KnownSets {
     final Program program;
     final List<Product> products;
     final List<Product> productsWithPoints;
-    final DivisionMemo divisions = new DivisionMemo();
+    private final Map<Long, DivisionMemo> divisionsByGoal = new ConcurrentHashMap<>();
 
     private KnownSets(Program program, List<Product> products) {
         this.program = program;
@@ -158,6 +160,11 @@ public final class KnownSets {
         productsWithPoints = products.stream()
                 .filter(product -> product.factors.stream().anyMatch(program.crashPoints::holdsPoints))
                 .toList();
+    }
+
+    /** Returns the memo of the search for {@code sought}, or else for failures. The divisions for one goal would multiply those for another. */
+    DivisionMemo getDivisions(@Nullable SoughtHypotheses sought) {
+        return divisionsByGoal.computeIfAbsent(sought == null ? 0 : sought.groupHash, absent -> new DivisionMemo());
     }
 
     public Program getProgram() {

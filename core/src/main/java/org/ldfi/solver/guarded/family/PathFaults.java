@@ -35,7 +35,7 @@ final class PathFaults {
     /** The nodes of {@link #allFaults}, which a message names by their ids. */
     final Interner<FaultTrie> subtrees = new Interner<>();
 
-    private final Interner<AttemptName> names;
+    final Interner<AttemptName> names;
     private final BitSet[] trueClasses;
     private final BitSet allClasses;
 

@@ -102,11 +102,10 @@ final class RaceEvaluator {
         if (branch.childIndex() < 0) {
             State source = Objects.requireNonNull(Objects.requireNonNull(frame.node.rule()).initialState);
             long key = source.getHypothesisKey(branch.guard());
-            if (!evaluator.isDetermined
-                    && (evaluator.sought == null || !evaluator.sought.isExcluded(source.rule, key))) {
-                int bit = evaluator.marksHypothesis(source.rule, key) ? RunGraph.HYPOTHESIS_BIT : 0;
+            if (!evaluator.isDetermined) {
+                int bits = evaluator.getHypothesisBits(source.rule, key);
                 for (Combination previous : starting) {
-                    int slot = graph.createSlot(frame.combineLabels(START, previous.slot) | bit);
+                    int slot = graph.createSlot(frame.combineLabels(START, previous.slot) | bits);
                     graph.addOperation(
                             slot, RunGraph.DETACHED, Shape.NO_ID, START, previous.slot, 0, 0, MAX_MS, MAX_MS);
                     started.add(new Combination(slot, previous.successes, Derivation.UNKNOWN));

@@ -57,7 +57,7 @@ final class RuleEvaluator {
         Rule rule = Objects.requireNonNull(frame.node.rule());
         if (state == null) {
             if (!evaluator.isDetermined) {
-                frame.addHypothesis(START, evaluator.marksHypothesis(rule, rule.key), evaluator.sought != null);
+                frame.addHypothesis(START, evaluator.getHypothesisBits(rule, rule.key), evaluator.sought != null);
             }
         } else if (state.isEnd()) {
             int label = RunGraph.createLabel(state.result(), 0);
@@ -121,16 +121,16 @@ final class RuleEvaluator {
                 appendStage(frame, prefixStart, stageStart, stageEnd, guard, shapeId, delayMs, successor);
                 continue;
             }
-            boolean isHypothesisKept = successor == null && !evaluator.isDetermined && !isExcluded(source, guard);
+            boolean isHypothesisKept = successor == null && !evaluator.isDetermined;
             if (successor == null && !isHypothesisKept && guard != ANY_GUARD) {
                 continue;
             }
             appendStage(frame, prefixStart, stageStart, stageEnd, guard, shapeId, delayMs, state);
             if (isHypothesisKept) {
                 prepareEnd(frame, extended);
-                boolean isMarked = isMarked(source, guard);
+                int hypothesisBits = getHypothesisBits(source, guard);
                 for (int index = stageEnd; index < stackSize; index++) {
-                    frame.addHypothesis(slots[index], isMarked, evaluator.sought != null);
+                    frame.addHypothesis(slots[index], hypothesisBits, evaluator.sought != null);
                 }
             }
             if (stackSize > stageEnd && successor != null) {
@@ -143,18 +143,15 @@ final class RuleEvaluator {
         stackSize = stageStart;
     }
 
-    private boolean isExcluded(@Nullable State source, long guard) {
-        SoughtHypotheses sought = evaluator.sought;
-        return sought != null && source != null && sought.isExcluded(source.rule, source.getHypothesisKey(guard));
-    }
-
-    private boolean isMarked(@Nullable State source, long guard) {
+    private int getHypothesisBits(@Nullable State source, long guard) {
         SoughtHypotheses sought = evaluator.sought;
         if (sought == null || guard == NEVER_ENDS) {
-            return sought == null;
+            return sought == null ? RunGraph.HYPOTHESIS_BIT : 0;
         }
         Rule rule = Objects.requireNonNull(source).rule;
-        return guard == ANY_GUARD ? sought.containsAny(rule) : sought.contains(rule, source.getHypothesisKey(guard));
+        return guard == ANY_GUARD
+                ? sought.getLabelBits(rule)
+                : sought.getLabelBits(rule, source.getHypothesisKey(guard));
     }
 
     private void followAllSuccessors(

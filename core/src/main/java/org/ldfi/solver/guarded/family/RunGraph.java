@@ -19,7 +19,7 @@ import java.util.List;
  */
 final class RunGraph {
     static final int MAX_MS = (1 << 29) - 1;
-    static final int MAX_RESULT_COUNT = (1 << 14) - 1;
+    static final int MAX_RESULT_COUNT = (1 << 13) - 1;
 
     /** The slot of the empty run. It also ends a list of operations. */
     static final int START = 0;
@@ -28,7 +28,11 @@ final class RunGraph {
     static final int HYPOTHESIS_BIT = 1 << 14;
     static final int LOSS_UNIT = 1 << 15;
     static final int LOSS_MASK = 3 * LOSS_UNIT;
-    private static final int RESULT_SHIFT = 17;
+
+    /** With the {@link #HYPOTHESIS_BIT}: the runs reach a hypothesis that has a witness; see {@link SoughtHypotheses}. */
+    static final int DEFERRED_BIT = 1 << 17;
+
+    private static final int RESULT_SHIFT = 18;
 
     /** The right operand starts when the left one has ended, after the delay. The tail follows. */
     static final int SEQUENCE = 0;
@@ -308,6 +312,10 @@ final class RunGraph {
 
     boolean reachesHypothesis(int slot) {
         return (getLabel(slot) & HYPOTHESIS_BIT) != 0;
+    }
+
+    boolean isDeferred(int slot) {
+        return (getLabel(slot) & DEFERRED_BIT) != 0;
     }
 
     /** Returns a mask with bit {@code counterIndex % 64} for each addition and each true test in the slot's runs. */

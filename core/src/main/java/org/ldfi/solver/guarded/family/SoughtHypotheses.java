@@ -10,16 +10,22 @@ import org.ldfi.lineage.graph.Rule;
 import org.ldfi.solver.guarded.family.Program.Node;
 import org.ldfi.solver.guarded.proto.HypothesisGroup;
 
-/** The goal of a search for witnesses: the hypotheses of one group that have no witness yet. One thread uses an instance. */
+/**
+ * The goal of a search for witnesses: the hypotheses of one group that have no witness yet. One thread uses an instance.
+ *
+ * <p>A run that reaches a witnessed hypothesis is <em>deferred</em>: it is no goal, whatever else it reaches. What follows that hypothesis is
+ * unknown, and may seem to reach the goal for any number of sets. So a search that has found a witness proves nothing about those runs.
+ */
 public final class SoughtHypotheses {
     /** In a group, it stands for every hypothesis of its rule. */
     public static final long ANY_KEY = 0;
 
     private static final LongSet ANY_KEYS = LongSet.of(ANY_KEY);
+    private static final int DEFERRED_BITS = RunGraph.HYPOTHESIS_BIT | RunGraph.DEFERRED_BIT;
+
+    final long groupHash;
 
     private final Int2ObjectMap<LongSet> keysByRule = new Int2ObjectOpenHashMap<>();
-    private final Int2ObjectMap<LongSet> excludedKeysByRule = new Int2ObjectOpenHashMap<>();
-    private final HypothesisGroup.Builder group;
     private final LongSet witnessedKeys = new LongOpenHashSet();
     private final long[] hashesByNode;
     private final BitSet hashedNodes = new BitSet();
@@ -27,58 +33,44 @@ public final class SoughtHypotheses {
 
     public SoughtHypotheses(Program program, HypothesisGroup group) {
         for (int index = 0; index < group.getKeysCount(); index++) {
-            keysByRule
-                    .computeIfAbsent(group.getRuleIndexes(index), absent -> new LongOpenHashSet())
-                    .add(group.getKeys(index));
+            addKey(group.getRuleIndexes(index), group.getKeys(index));
         }
-        for (int index = 0; index < group.getExcludedKeysCount(); index++) {
-            addExcludedKey(group.getExcludedRuleIndexes(index), group.getExcludedKeys(index));
-        }
-        this.group = group.toBuilder();
+        groupHash = Keys.combine(group.getKeysList().hashCode(), 0);
         hashesByNode = new long[program.nodeCount];
     }
 
-    /** Returns whether the hypothesis {@code key} had no witness before. */
-    public boolean markWitnessed(long key) {
-        boolean isNew = key != ANY_KEY && witnessedKeys.add(key);
-        if (isNew) {
+    /** Defers the runs that reach the hypothesis {@code key}, if it is in the group. */
+    public void markWitnessed(long key) {
+        if (key != ANY_KEY && witnessedKeys.add(key)) {
             witnessedHash += Keys.combine(key, 0);
             hashedNodes.clear();
         }
-        return isNew;
     }
 
-    /**
-     * Leaves out the runs that reach a witnessed hypothesis in {@code rule}. What follows it is a guess, which may seem to reach the goal for
-     * any number of sets. That can hide other hypotheses until the next round, so the search then proves nothing.
-     */
-    public void excludeRuns(Rule rule, long key) {
-        if (addExcludedKey(rule.index, key)) {
-            group.addExcludedRuleIndexes(rule.index).addExcludedKeys(key);
+    /** Defers the runs that reach the hypothesis {@code key} of {@code rule}, which need not be in the group. */
+    public void markWitnessed(Rule rule, long key) {
+        markWitnessed(key);
+        if (key != ANY_KEY && !keysByRule.isEmpty() && addKey(rule.index, key)) {
             hashedNodes.clear();
         }
     }
 
-    /** Returns the goal of the jobs that continue this search. */
-    public HypothesisGroup toMessage() {
-        return group.build();
-    }
-
-    boolean isEmpty() {
-        return !keysByRule.isEmpty() && keysByRule.values().stream().allMatch(witnessedKeys::containsAll);
-    }
-
-    boolean isExcluded(Rule rule, long key) {
-        return excludedKeysByRule.getOrDefault(rule.index, LongSet.of()).contains(key);
-    }
-
-    boolean contains(Rule rule, long key) {
+    /** Returns the bits that the label of a run gets at the hypothesis {@code key} of {@code rule}. */
+    int getLabelBits(Rule rule, long key) {
         LongSet keys = getKeys(rule);
-        return (keys.contains(ANY_KEY) || keys.contains(key)) && !witnessedKeys.contains(key);
+        if (!keys.contains(ANY_KEY) && !keys.contains(key)) {
+            return 0;
+        }
+        return witnessedKeys.contains(key) ? DEFERRED_BITS : RunGraph.HYPOTHESIS_BIT;
     }
 
-    boolean containsAny(Rule rule) {
-        return hashKeys(rule) != 0;
+    /** The same for a run that may be at any hypothesis of {@code rule}. */
+    int getLabelBits(Rule rule) {
+        LongSet keys = getKeys(rule);
+        if (keys.isEmpty()) {
+            return 0;
+        }
+        return witnessedKeys.containsAll(keys) ? DEFERRED_BITS : RunGraph.HYPOTHESIS_BIT;
     }
 
     /** Returns a hash of the hypotheses at and below {@code node} with their positions, which is 0 if there is none. */
@@ -86,9 +78,7 @@ public final class SoughtHypotheses {
         if (!hashedNodes.get(node.id())) {
             Rule rule = node.rule();
             Shape.Kind kind = node.shape().kind;
-            long hash = rule != null && (kind == Shape.Kind.RULE || kind == Shape.Kind.RACE)
-                    ? hashKeys(rule) + hashExcludedKeys(rule)
-                    : 0;
+            long hash = rule != null && (kind == Shape.Kind.RULE || kind == Shape.Kind.RACE) ? hashKeys(rule) : 0;
             for (int index = 0; index < node.children().length; index++) {
                 long childHash = hashHypotheses(node.children()[index]);
                 hash += childHash == 0 ? 0 : Keys.combine(childHash, index + 1L);
@@ -99,17 +89,10 @@ public final class SoughtHypotheses {
         return hashesByNode[node.id()];
     }
 
-    private boolean addExcludedKey(int ruleIndex, long key) {
-        return excludedKeysByRule
+    private boolean addKey(int ruleIndex, long key) {
+        return keysByRule
                 .computeIfAbsent(ruleIndex, absent -> new LongOpenHashSet())
                 .add(key);
-    }
-
-    private long hashExcludedKeys(Rule rule) {
-        LongSet keys = excludedKeysByRule.get(rule.index);
-        return keys == null
-                ? 0
-                : keys.longStream().map(key -> Keys.combine(key, 1)).sum();
     }
 
     private LongSet getKeys(Rule rule) {
@@ -123,7 +106,7 @@ public final class SoughtHypotheses {
         }
         long hash = 0;
         for (long key : keys) {
-            hash += witnessedKeys.contains(key) ? 0 : Keys.combine(key, 0);
+            hash += Keys.combine(key, witnessedKeys.contains(key) ? 1 : 0);
         }
         return hash;
     }

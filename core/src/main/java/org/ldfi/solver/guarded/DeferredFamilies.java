@@ -1,0 +1,49 @@
+package org.ldfi.solver.guarded;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.ldfi.solver.guarded.proto.FamilyList;
+import org.ldfi.solver.guarded.proto.JobAnswer;
+
+/**
+ * The families that the jobs of one {@link FamilyWitnesses} batch have left to a later lineage version, because their sets may reach a witnessed
+ * hypothesis. If the batch left out no hypothesis and all smaller sizes were determined, every other set of its size is determined for good.
+ * That includes the sets with a fault that only a later version has: no subset reaches that fault, so they run as a subset does.
+ */
+final class DeferredFamilies {
+    private static final long MAX_BYTES = 32 << 20;
+
+    /** About the families that the search for one group of independent hypotheses evaluates. */
+    private static final int MAX_SMALL_COUNT = 1000;
+
+    private final List<FamilyList> lists = new ArrayList<>();
+    private long byteCount;
+    private boolean isComplete = true;
+
+    void addAnswer(JobAnswer answer) {
+        lists.addAll(answer.getDeferredFamiliesList());
+        byteCount += answer.getDeferredFamiliesList().stream()
+                .mapToLong(FamilyList::getSerializedSize)
+                .sum();
+        isComplete &= byteCount <= MAX_BYTES && !answer.getOmitsDeferredFamilies();
+        if (!isComplete) {
+            lists.clear();
+        }
+    }
+
+    /** Returns whether the lists hold every set that the batch has found undetermined or has not decided. */
+    boolean isComplete() {
+        return isComplete;
+    }
+
+    /** Returns whether a search costs little more if it starts from these families than if it divides their union itself. */
+    boolean isSmall() {
+        return lists.stream().mapToInt(FamilyList::getMembersCount).sum() <= MAX_SMALL_COUNT;
+    }
+
+    List<FamilyList> listFamilies(int domainIndex) {
+        return lists.stream()
+                .filter(list -> list.getDomainIndex() == domainIndex)
+                .toList();
+    }
+}
