@@ -58,14 +58,10 @@ final class FamilySolver implements FamilySearch.Listener {
         if (sought == null) {
             search.selectFailureGoal(job.getIsDetermined(), job.getAvoidsLanes());
         } else {
-            search.selectHypothesisGoal(sought);
+            search.selectHypothesisGoal(sought, job.getAvoidsLanes());
         }
         List<FamilyMessage> remaining = search.searchFamilies(
-                listFamilies(search, job),
-                job.getSize(),
-                known,
-                job.getWorkLimit() / WORK_LIMIT_DIVISOR,
-                listener);
+                listFamilies(search, job), job.getSize(), known, job.getWorkLimit() / WORK_LIMIT_DIVISOR, listener);
         return remaining.isEmpty() ? List.of() : List.of(createSubproblem(workspace.domain.index(), remaining));
     }
 

@@ -57,7 +57,8 @@ final class FamilyWitnesses implements FamilySearch.Listener {
             return divideGoal(workspace, job);
         }
         FamilyWitnesses listener = new FamilyWitnesses(workspace, job, candidates, answer);
-        List<Subproblem> remaining = FamilySolver.searchFamilies(workspace, job, smallerSets, listener.sought, listener);
+        List<Subproblem> remaining =
+                FamilySolver.searchFamilies(workspace, job, smallerSets, listener.sought, listener);
         if (workspace.options.filter().hasMidRunCrash()) {
             answer.setOmitsDeferredFamilies(true);
         } else {

@@ -50,6 +50,7 @@ public final class GuardedStrategy implements Strategy {
     private final StrategyContext context;
     private final LineageStore store;
     private final JobPlanner planner;
+    private final ListingScope listingScope;
     private final FailureReporter reporter;
     private final FirstRuns firstRuns;
     private final List<OpenQuestion> openQuestions = new ArrayList<>();
@@ -57,9 +58,6 @@ public final class GuardedStrategy implements Strategy {
 
     /** By size, the sets that are left to decide, if a listing has named them all. */
     private final Map<Integer, UndeterminedSets> listingsBySize = new HashMap<>();
-
-    /** By size, the families outside of which every set is determined. */
-    private final Map<Integer, DeferredFamilies> deferredFamiliesBySize = new HashMap<>();
 
     /** The sizes whose early audit found too few sets that derive success. They are audited again once they are determined. */
     private final BitSet shortAuditSizes = new BitSet();
@@ -86,7 +84,6 @@ public final class GuardedStrategy implements Strategy {
     private int listedSize;
 
     private int lastRound;
-    private int publishedClassCount;
 
     private int probeCount;
     private int roundProbeStart;
@@ -99,6 +96,7 @@ public final class GuardedStrategy implements Strategy {
         this.context = context;
         store = new LineageStore(options);
         planner = new JobPlanner(options, context, store);
+        listingScope = new ListingScope(store);
         firstRuns = new FirstRuns(options, store, planner);
         reporter = new FailureReporter(options, context);
         runs = new RoundRuns(context, 1);
@@ -250,14 +248,10 @@ public final class GuardedStrategy implements Strategy {
         if (!openQuestions.isEmpty() || enumeratedSize == options.maxFaults()) {
             return;
         }
-        if (getRequestClasses().size() != publishedClassCount) {
-            deferredFamiliesBySize.clear();
-            if (store.hasIncompleteRun()) {
-                forgetIncompleteRunsOfOtherRequests();
-            }
+        if (getRequestClasses().size() != store.getPublishedClassCount() && store.hasIncompleteRun()) {
+            forgetIncompleteRunsOfOtherRequests();
         }
         context.publishDelta(store.drainDelta());
-        publishedClassCount = getRequestClasses().size();
         runs = new RoundRuns(context, lastRound + 1);
         if (store.getVersion() == 1) {
             firstRuns.offerRemainingGuesses(runs);
@@ -369,12 +363,8 @@ public final class GuardedStrategy implements Strategy {
     }
 
     private void askQuestion(Question question, boolean isOptional) {
-        JobBatch batch = planner.openBatch(question);
-        DeferredFamilies deferred = deferredFamiliesBySize.get(question.size());
-        if (question instanceof Question.Listing && deferred != null) {
-            batch.restrictListing(deferred);
-        }
-        openQuestions.add(new OpenQuestion(question, batch, isOptional));
+        openQuestions.add(
+                new OpenQuestion(question, listingScope.restrictListing(planner.openBatch(question)), isOptional));
     }
 
     private void askForAudits(int size) {
@@ -446,7 +436,6 @@ public final class GuardedStrategy implements Strategy {
 
     private void markDetermined(int size) {
         determinedSize = Math.max(determinedSize, size);
-        deferredFamiliesBySize.remove(size);
         completeNextSize();
     }
 
@@ -459,11 +448,11 @@ public final class GuardedStrategy implements Strategy {
         if (batch.getUndeterminedSets().isComplete()) {
             listingsBySize.put(size, batch.getUndeterminedSets());
         }
-        boolean isProof = listing.witnessedKeys().isEmpty() && size == determinedSize + 1;
-        if (isProof && batch.getCandidateCount() == 0) {
-            markDetermined(size);
-        } else if (isProof && batch.getDeferredFamilies().isComplete()) {
-            deferredFamiliesBySize.put(size, batch.getDeferredFamilies());
+        if (listing.witnessedKeys().isEmpty() && size == determinedSize + 1) {
+            listingScope.recordProof(batch);
+            if (batch.getCandidateCount() == 0) {
+                markDetermined(size);
+            }
         }
         if (size == 0) {
             planWitnesses();

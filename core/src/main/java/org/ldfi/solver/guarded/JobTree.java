@@ -106,7 +106,8 @@ final class JobTree {
 
         // Subproblems can overlap, so their shares are scaled down until they add up to at most that of the job.
         List<Subproblem> subproblems = listSubproblems(job, answer);
-        double totalShare = subproblems.stream().mapToDouble(Subproblem::getShare).sum();
+        double totalShare =
+                subproblems.stream().mapToDouble(Subproblem::getShare).sum();
         double factor = Math.min(1, getShare(job) / totalShare);
         for (Subproblem subproblem : subproblems) {
             pendingJobs.push(job.toBuilder()
@@ -133,7 +134,9 @@ final class JobTree {
                 subproblems.add(subproblem.toBuilder()
                         .setHypotheses(job.getSubproblem().getHypotheses())
                         .build());
-            } else if (deferredFamilies != null && subproblem.hasHypotheses() && (deferredFamilies.isSmall() || !restrictedDomains.get(domainIndex))) {
+            } else if (deferredFamilies != null
+                    && subproblem.hasHypotheses()
+                    && (deferredFamilies.isSmall() || !restrictedDomains.get(domainIndex))) {
                 restrictedDomains.set(domainIndex);
                 deferredFamilies
                         .listFamilies(domainIndex)

@@ -34,6 +34,7 @@ final class LineageStore {
     private boolean hasUnpublishedResult;
     private int stateCount;
     private int version;
+    private int publishedClassCount;
     private boolean offersProbes;
     private Map<String, String> serviceDigests = Map.of();
     private final @Nullable ByteString warmLineage;
@@ -56,6 +57,11 @@ final class LineageStore {
     /** Returns the number of published lineage deltas. */
     int getVersion() {
         return version;
+    }
+
+    /** Returns the number of request classes in the last published version. */
+    int getPublishedClassCount() {
+        return publishedClassCount;
     }
 
     boolean offersProbes() {
@@ -171,6 +177,7 @@ final class LineageStore {
                 .toByteString();
         unpublished.clear();
         version++;
+        publishedClassCount = partition.getClasses().size();
         hasUnpublishedResult = false;
         return delta;
     }

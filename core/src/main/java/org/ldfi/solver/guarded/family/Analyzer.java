@@ -129,7 +129,8 @@ final class Analyzer {
         for (int index = 0; index < graph.getSlotCount(table); index++) {
             int slot = graph.getSlot(table, index);
             boolean isRefuted = windows.size() > 0
-                    && (orderCheck.contradictsFinalTest(slot) || ((isGoal(slot) || graph.isDeferred(slot)) && orderCheck.hasUnmetNeed(slot)));
+                    && (orderCheck.contradictsFinalTest(slot)
+                            || ((isGoal(slot) || graph.isDeferred(slot)) && orderCheck.hasUnmetNeed(slot)));
             if (!isRefuted) {
                 (graph.getUsage(slot) != regions.fullUsage ? partialSlots : isGoal(slot) ? goalSlots : otherSlots)
                         .add(slot);

@@ -19,7 +19,10 @@ final class FamilyCodec {
         FamilyMessage.Builder message = FamilyMessage.newBuilder()
                 .addAllClasses(LongArrayList.wrap(family.classes().toLongArray()))
                 .setHasUnboundedWindows(isUnbounded)
-                .addAllWindows(isUnbounded ? List.of() : IntArrayList.wrap(family.windows().fields()))
+                .addAllWindows(
+                        isUnbounded
+                                ? List.of()
+                                : IntArrayList.wrap(family.windows().fields()))
                 .setHasNarrowWindows(!family.hasNewPools())
                 .setSampleClass(family.sampleClass())
                 .setShare(family.share());
@@ -68,7 +71,9 @@ final class FamilyCodec {
                         .map(factor -> new Family.Factor(getTrie(factor.getTrie(), tries, program), factor.getCount()))
                         .toList(),
                 BitSet.valueOf(new LongArrayList(message.getClassesList()).toLongArray()),
-                message.getHasUnboundedWindows() ? Windows.createUnbounded(program.targetThresholdCount) : new Windows(new IntArrayList(message.getWindowsList()).toIntArray()),
+                message.getHasUnboundedWindows()
+                        ? Windows.createUnbounded(program.targetThresholdCount)
+                        : new Windows(new IntArrayList(message.getWindowsList()).toIntArray()),
                 !message.getHasNarrowWindows(),
                 message.getSampleClass(),
                 false,

@@ -10,9 +10,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.ldfi.model.Interner;
 import org.ldfi.lineage.graph.Keys;
 import org.ldfi.model.Fault;
+import org.ldfi.model.Interner;
 import org.ldfi.solver.guarded.family.Family.Factor;
 import org.ldfi.solver.guarded.family.Program.AttemptName;
 import org.ldfi.solver.guarded.proto.FamilyList;
@@ -45,9 +45,8 @@ final class FamilyListCodec {
                         decoder.decodeTrie(member.getTries(index), program.pathFaults.allFaults),
                         member.getCounts(index)));
             }
-            long[] words = new LongArrayList(
-                            list.getClassSets(member.getClassSet()).getWordsList())
-                    .toLongArray();
+            long[] words =
+                    new LongArrayList(list.getClassSets(member.getClassSet()).getWordsList()).toLongArray();
             families.add(template.withFactors(factors).withClasses(BitSet.valueOf(words)));
         }
         return template.divideShare(families);

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.ldfi.lineage.graph.WorkMeter;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Fault;
@@ -89,8 +90,8 @@ public final class FamilySearch {
     }
 
     /** The search then gives each set that may reach one of {@code sought} to {@link Listener#deriveSet}, and lists no failure. */
-    public void selectHypothesisGoal(SoughtHypotheses sought) {
-        usesLanes = false;
+    public void selectHypothesisGoal(SoughtHypotheses sought, boolean avoidsLanes) {
+        usesLanes = !avoidsLanes;
         analyzer.seeksHypotheses = true;
         analyzer.evaluator.selectHypotheses(false, sought);
     }
@@ -175,10 +176,7 @@ public final class FamilySearch {
             analysisWorks[kind] += ANALYSIS_WEIGHT * (graph.getAllocatedSize() - startSize - analysisWorks[kind]);
         }
         visit.failingClasses.forEach((cause, classes) -> reportProducts(family, classes, cause, listener));
-        BitSet deferredClasses = ClassSets.unite(visit.deferredClasses, visit.undecidedClasses);
-        if (analyzer.seeksHypotheses && !deferredClasses.isEmpty()) {
-            deferredFamilies.add(family.withClasses(deferredClasses));
-        }
+        deferClasses(family, ClassSets.unite(visit.deferredClasses, visit.undecidedClasses));
         if (!visit.undecidedClasses.isEmpty()) {
             List<Fault> faults = family.factors().stream()
                     .flatMap(factor -> listFaults(factor.faults()).stream())
@@ -194,16 +192,40 @@ public final class FamilySearch {
 
     /** Returns false if an analysis would probably be quicker. */
     private boolean enumerateSets(Family family, Listener listener) {
-        List<SetEnumerator.Product> products = enumerator.enumerateSets(
-                family, ANALYSES_PER_ENUMERATION * analysisWorks[family.hasOpenPool() ? 1 : 0]);
-        for (SetEnumerator.Product product : products == null ? List.<SetEnumerator.Product>of() : products) {
+        SetEnumerator.Result result = enumerator.enumerateSets(
+                family,
+                analyzer.seeksHypotheses,
+                ANALYSES_PER_ENUMERATION * analysisWorks[family.hasOpenPool() ? 1 : 0]);
+        if (result == null) {
+            return false;
+        }
+        for (SetEnumerator.Product product : result.products()) {
             reportProduct(
                     product.factors().stream().map(this::listFaults).toList(),
                     product.classes(),
                     product.cause(),
                     listener);
         }
-        return products != null;
+        BitSet deferredClasses = new BitSet();
+        for (SetEnumerator.UndeterminedSet set : result.undeterminedSets()) {
+            deferredClasses.or(set.classes());
+            FaultSet faults = new FaultSet(set.faults().stream()
+                    .flatMap(fault -> listFaults(fault).stream())
+                    .toList());
+            listener.deriveSet(faults, set.sampleClasses());
+            // Without a witness the size would count as determined, so no class may be left out.
+            if (!Objects.requireNonNull(analyzer.evaluator.sought).hasWitness()) {
+                listener.deriveSet(faults, ClassSets.subtract(set.classes(), set.sampleClasses()));
+            }
+        }
+        deferClasses(family, deferredClasses);
+        return true;
+    }
+
+    private void deferClasses(Family family, BitSet classes) {
+        if (analyzer.seeksHypotheses && !classes.isEmpty()) {
+            deferredFamilies.add(family.withClasses(classes));
+        }
     }
 
     private void reportProduct(List<List<Fault>> factors, BitSet classes, Cause cause, Listener listener) {

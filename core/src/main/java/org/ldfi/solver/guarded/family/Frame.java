@@ -111,9 +111,7 @@ final class Frame {
      */
     void addHypothesis(int prefix, int hypothesisBits, boolean endsAtOnce) {
         addEnd(
-                RunGraph.createLabel(
-                        Derivation.UNKNOWN,
-                        (graph.getLabel(prefix) & LABEL_BITS) | hypothesisBits),
+                RunGraph.createLabel(Derivation.UNKNOWN, (graph.getLabel(prefix) & LABEL_BITS) | hypothesisBits),
                 endsAtOnce ? RunGraph.SEQUENCE : RunGraph.DETACHED,
                 Shape.NO_ID,
                 endsAtOnce ? prefix : RunGraph.START,

@@ -30,6 +30,12 @@ final class SetEnumerator {
     /** Each set with one fault of each factor fails for {@code classes}. */
     record Product(List<FaultTrie> factors, BitSet classes, Cause cause) {}
 
+    /** A set that reaches a hypothesis for {@code classes}. See {@link LaneSamples} for {@code sampleClasses}. */
+    record UndeterminedSet(List<FaultTrie> faults, BitSet classes, BitSet sampleClasses) {}
+
+    /** One of the lists is empty, depending on the goal. */
+    record Result(List<Product> products, List<UndeterminedSet> undeterminedSets) {}
+
     private record Failure(Cause cause, BitSet classes) {}
 
     /** The sets have {@code chosen}, and one of {@code candidates}. */
@@ -39,6 +45,8 @@ final class SetEnumerator {
     private final LaneEvaluator evaluator;
     private final LaneCauses causes;
     private final List<Product> products = new ArrayList<>();
+    private final List<UndeterminedSet> undeterminedSets = new ArrayList<>();
+    private boolean seeksHypotheses;
 
     /** The moving average of the work of one set. */
     private double setWork = 1000;
@@ -58,13 +66,15 @@ final class SetEnumerator {
         return evaluator.getWork();
     }
 
-    /** Returns the failing sets of {@code family}, or null if they would probably take more than {@code maxWork}. */
+    /** Returns the failing or else the undetermined sets of {@code family}, or null if they would probably take more than {@code maxWork}. */
     @Nullable
-    List<Product> enumerateSets(Family family, double maxWork) {
+    Result enumerateSets(Family family, boolean listsUndeterminedSets, double maxWork) {
+        seeksHypotheses = listsUndeterminedSets;
         products.clear();
+        undeterminedSets.clear();
         try {
             return isSupported && !hasMidRunCrash(family) && collectProducts(family, maxWork)
-                    ? List.copyOf(products)
+                    ? new Result(List.copyOf(products), List.copyOf(undeterminedSets))
                     : null;
         } catch (LaneTimes.UnsupportedRunException exception) {
             isSupported = false;
@@ -178,13 +188,22 @@ final class SetEnumerator {
             if (countCrashes(faults) <= program.sharedFaults.maxCrashes) {
                 evaluator.counters.setCrossings(guess);
                 LaneRun run = deriveRun(faults, lanes);
-                LaneMask failing =
-                        lanes.subtract(run.getLanes(ResultTable.PASS)).subtract(run.hypotheses);
-                causes.groupByCause(run, failing)
-                        .forEach((cause, group) -> faultsByFailure.merge(
-                                new Failure(cause, group.toClasses(evaluator.arrays.laneCount)),
-                                candidate,
-                                FaultTrie::unite));
+                LaneMask undetermined = lanes.intersect(run.hypotheses);
+                if (!seeksHypotheses) {
+                    causes.groupByCause(
+                                    run,
+                                    lanes.subtract(run.getLanes(ResultTable.PASS))
+                                            .subtract(undetermined))
+                            .forEach((cause, group) -> faultsByFailure.merge(
+                                    new Failure(cause, group.toClasses(evaluator.arrays.laneCount)),
+                                    candidate,
+                                    FaultTrie::unite));
+                } else if (!undetermined.isEmpty()) {
+                    undeterminedSets.add(new UndeterminedSet(
+                            List.copyOf(faults),
+                            undetermined.toClasses(evaluator.arrays.laneCount),
+                            LaneSamples.selectSamples(run, undetermined)));
+                }
             }
             faults.remove(faults.size() - 1);
             setWork += SET_WEIGHT * (evaluator.getWork() - startWork - setWork);

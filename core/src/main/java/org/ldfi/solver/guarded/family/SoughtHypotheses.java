@@ -55,6 +55,10 @@ public final class SoughtHypotheses {
         }
     }
 
+    boolean hasWitness() {
+        return !witnessedKeys.isEmpty();
+    }
+
     /** Returns the bits that the label of a run gets at the hypothesis {@code key} of {@code rule}. */
     int getLabelBits(Rule rule, long key) {
         LongSet keys = getKeys(rule);
