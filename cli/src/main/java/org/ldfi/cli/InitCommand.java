@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,8 +46,16 @@ final class InitCommand extends Subcommand {
         return ExitCode.OK;
     }
 
+    static String readStarterMesh() {
+        try (InputStream input = Objects.requireNonNull(InitCommand.class.getResourceAsStream("starter-mesh.yaml"))) {
+            return new String(input.readAllBytes(), UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private void writeMesh(Path output) {
-        createFile(output, Objects.requireNonNull(InitCommand.class.getResourceAsStream("starter-mesh.yaml")));
+        createFile(output, new ByteArrayInputStream(readStarterMesh().getBytes(UTF_8)));
         getOut().println("Wrote " + output + ". It has two bugs; to find them:");
         getOut().println("  " + Formats.getProgramName() + " run " + Formats.quotePath(output) + " --max-faults 1");
     }

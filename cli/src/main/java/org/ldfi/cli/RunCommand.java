@@ -62,6 +62,7 @@ final class RunCommand extends Subcommand {
     @Override
     public Integer call() {
         RunDeadline deadline = submissionOptions.startClock();
+        WarmUp.initializeProtobuf();
         outputOptions.configureReruns(deadline, UnaryOperator.identity());
         try {
             Optional<PartSelection> selection = submissionOptions.selectParts();

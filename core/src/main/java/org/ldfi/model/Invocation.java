@@ -1,7 +1,9 @@
 package org.ldfi.model;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,7 @@ public record Invocation(
         FaultSet faults,
         Mode mode) {
     private static final Pattern ATTEMPT_NUMBER = Pattern.compile("@[0-9]+");
-    private static final Pattern NUMBERED_ATTEMPT_SEPARATOR = Pattern.compile("(?<=@[0-9]{1,9})/");
+    private static final Pattern NUMBERED_ATTEMPT_END = Pattern.compile("@[0-9]{1,9}/");
 
     /** The handler that served the attempt {@code path} on {@code instance}, whose span had {@code input}. */
     public record Callee(String path, String instance, String input) {}
@@ -70,10 +72,17 @@ public record Invocation(
 
     /** Returns the names of the attempts of {@code attemptPath}. If they are numbered, a slash inside a name does not divide it. */
     public static List<String> splitPath(String attemptPath) {
-        return List.of(
-                ATTEMPT_NUMBER.matcher(attemptPath).find()
-                        ? NUMBERED_ATTEMPT_SEPARATOR.split(attemptPath, -1)
-                        : attemptPath.split("/", -1));
+        if (!ATTEMPT_NUMBER.matcher(attemptPath).find()) {
+            return List.of(attemptPath.split("/", -1));
+        }
+        // A pattern that looks behind each character takes ten times as long.
+        List<String> names = new ArrayList<>();
+        int start = 0;
+        for (Matcher end = NUMBERED_ATTEMPT_END.matcher(attemptPath); end.find(); start = end.end()) {
+            names.add(attemptPath.substring(start, end.end() - 1));
+        }
+        names.add(attemptPath.substring(start));
+        return List.copyOf(names);
     }
 
     /** Returns the name of the last attempt of {@code attemptPath}. */

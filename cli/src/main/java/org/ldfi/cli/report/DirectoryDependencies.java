@@ -51,15 +51,20 @@ final class DirectoryDependencies {
         return new DirectoryDependencies(err, usesAllRequests ? Long.MAX_VALUE : MAX_EXHAUSTIVE_SPAN_COUNT);
     }
 
-    /** @param spec the target that {@code directory} pins */
-    synchronized FlowDependencies computeDependencies(CampaignDirectory directory, Optional<TargetSpec> spec) {
+    /** Returns the measurement for {@link #computeDependencies}, if there is one. It needs no report, and is kept for later calls. */
+    synchronized Optional<FlowDependencies> findMeasurement(CampaignDirectory directory, Optional<TargetSpec> spec) {
         boolean isComplete = directory.readResult().stopReason() == StopReason.COMPLETE;
-        Optional<Mesh> pinnedMesh = spec.flatMap(TargetModels::findMesh);
-        return pinnedMesh
+        return spec.flatMap(TargetModels::findMesh)
                 .filter(mesh -> isComplete || err != null)
                 .flatMap(mesh -> measurementsByFlow.computeIfAbsent(
                         Optional.ofNullable(mesh.flow()),
-                        flow -> measureFlow(mesh, directory.readManifest().options())))
+                        flow -> measureFlow(mesh, directory.readManifest().options())));
+    }
+
+    /** @param spec the target that {@code directory} pins */
+    FlowDependencies computeDependencies(CampaignDirectory directory, Optional<TargetSpec> spec) {
+        Optional<Mesh> pinnedMesh = spec.flatMap(TargetModels::findMesh);
+        return findMeasurement(directory, spec)
                 .orElseGet(
                         () -> StoredDependencies.deriveDependencies(
                                 directory,

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -291,9 +292,14 @@ public final class ReportOptions {
             comparison.write(directory);
         }
         Optional<TargetSpec> spec = Optional.ofNullable(attachedMesh).or(() -> TargetModels.readSpec(directory));
+
+        CompletableFuture<Void> measuring =
+                CompletableFuture.runAsync(() -> dependencySource.findMeasurement(directory, spec));
         Report report = new ReportBuilder(comparison, baseline, stored, LocalDate.now(ZoneOffset.UTC))
                 .build(directory, source, spec.map(TargetModels::createModel).orElse(TargetModel.UNKNOWN));
         new ProblemFile(report.problems(), report.owners(), report.formerProblems()).write(directory);
+        // The next call repeats a measurement that has failed, and throws its exception.
+        measuring.exceptionally(failure -> null).join();
         FlowDependencies dependencies = dependencySource.computeDependencies(directory, spec);
         Path path = directory.getPath();
         AtomicFiles.write(path.resolve(HtmlReport.FILE_NAME), output -> HtmlReport.write(report, dependencies, output));

@@ -2,6 +2,7 @@ package org.ldfi.report.format;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,6 +50,15 @@ public final class JUnitReport {
         Element root = createRoot();
         addSuites(root, report);
         writeDocument(root, output);
+    }
+
+    /** Writes an empty document to no file, so that the first report need not wait for the XML classes. */
+    public static void loadWriter() {
+        try {
+            writeDocument(createRoot(), OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     static Element createRoot() throws IOException {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.DoubleSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class GraphCache {
     private final Map<Integer, WitnessPathMap> witnessPathMapsBySize = new ConcurrentHashMap<>();
     private final Map<List<Integer>, KnownSets> knownSets = new ConcurrentHashMap<>();
     private final Map<Integer, Program> programsByDomain = new ConcurrentHashMap<>();
+    private final Map<Integer, Double> derivedSetCountsBySize = new ConcurrentHashMap<>();
     private int reachedFaultCount = -1;
     private @Nullable ConditionAnalysis conditionAnalysis;
     private @Nullable TestConditions countersOnlyConditions;
@@ -59,6 +61,10 @@ final class GraphCache {
         return reachedFaultCount;
     }
 
+    double getDerivedSetCount(int size, DoubleSupplier estimator) {
+        return derivedSetCountsBySize.computeIfAbsent(size, absent -> estimator.getAsDouble());
+    }
+
     synchronized ConditionAnalysis getConditionAnalysis(Supplier<ConditionAnalysis> builder) {
         if (conditionAnalysis == null) {
             conditionAnalysis = builder.get();
@@ -86,6 +92,7 @@ final class GraphCache {
     /** Forgets what depends on the whole graph. Call it after each merge. */
     synchronized void clearGraphValues() {
         witnessPathMapsBySize.clear();
+        derivedSetCountsBySize.clear();
         knownSets.clear();
         programsByDomain.clear();
         conditionAnalysis = null;

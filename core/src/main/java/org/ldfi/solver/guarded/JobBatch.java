@@ -16,6 +16,12 @@ import org.ldfi.solver.guarded.proto.JobKind;
 final class JobBatch {
     static final long MIN_BOUNDS_WORK = 2_000_000;
 
+    /** Where deriving every set costs much less than {@link #MIN_BOUNDS_WORK}, another search may cost this many times as much. */
+    private static final int MAX_SMALL_WORK_FACTOR = 8;
+
+    /** While workers are idle, a job of the family search gets down to this part of the work limit, so that its families spread sooner. */
+    private static final double MIN_WORK_LIMIT_SHARE = 0.1;
+
     private static final int JOBS_PER_WORKER = 2;
     private static final long WORK_LIMIT_DIVISOR = 50;
     private static final long MIN_EARLY_REPORT_WORK = 200_000_000;
@@ -56,7 +62,12 @@ final class JobBatch {
         this.context = context;
         this.workerCount = workerCount;
         this.template = template;
-        tree = new JobTree(context, template, partCount);
+        tree = new JobTree(
+                context,
+                template.toBuilder()
+                        .setWorkLimit(scaleWorkLimit(template.getWorkLimit(), partCount))
+                        .build(),
+                partCount);
     }
 
     Job getTemplate() {
@@ -171,7 +182,7 @@ final class JobBatch {
         } else if (candidateCount == 0 || template.getEnumerates()) {
             if (tree.hasPendingJob()
                     && !tree.template.getEnumerates()
-                    && workCount > MIN_BOUNDS_WORK + exhaustiveWork) {
+                    && workCount > exhaustiveWork + Math.min(MIN_BOUNDS_WORK, MAX_SMALL_WORK_FACTOR * exhaustiveWork)) {
                 deriveEverySet();
             }
             openPendingJobs();
@@ -194,7 +205,12 @@ final class JobBatch {
         // Longer jobs keep the log of a long search small, and leave workers idle for only a small share of its time.
         long workLimit = template.getWorkLimit() + workCount / (WORK_LIMIT_DIVISOR * workerCount);
         while (searchesSubproblems && tree.hasPendingJob() && tree.getOpenCount() < maxOpenCount) {
-            tree.openPendingJob(workLimit, maxOpenCount - tree.getOpenCount());
+            tree.openPendingJob(scaleWorkLimit(workLimit, tree.getOpenCount() + 1), maxOpenCount - tree.getOpenCount());
         }
+    }
+
+    private long scaleWorkLimit(long workLimit, int openCount) {
+        double share = Math.max(MIN_WORK_LIMIT_SHARE, Math.pow((double) openCount / workerCount, 2));
+        return template.getKnowsSmallerSets() && share < 1 ? (long) Math.ceil(share * workLimit) : workLimit;
     }
 }

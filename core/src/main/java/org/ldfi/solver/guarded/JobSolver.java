@@ -102,7 +102,7 @@ final class JobSolver {
     private double estimateExhaustiveWork(Workspace workspace) {
         return job.getWorkPerSet()
                 * (double) workspace.domain.classes().size()
-                * workspace.estimateSetCount(job.getSize());
+                * SetCountSampler.estimateDerivedSets(workspace, job.getSize());
     }
 
     private List<Subproblem> listWitnesses(Workspace workspace, CandidateSet candidates) {
