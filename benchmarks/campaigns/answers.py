@@ -18,6 +18,10 @@ def parse_sets(text: str) -> set[FaultSet]:
     return {frozenset(line.split()) for line in text.splitlines()}
 
 
+def compute_digest(text: str) -> str:
+    return hashlib.sha256(text.encode()).hexdigest()[:12]
+
+
 def find_set_errors(actual_sets: set[FaultSet], expected_sets: set[FaultSet], complete_size: int) -> list[str]:
     """A campaign may lack only sets that are larger than `complete_size`."""
     missing_sets = [faults for faults in expected_sets - actual_sets if len(faults) <= complete_size]
@@ -44,9 +48,9 @@ def check_answer(build: Build, mesh_file: Path, output_directory: Path, result: 
     listing = build.run_command("fault-sets", output_directory)
     figures: dict[str, Any] = {"set_count": len(listing.splitlines()), "errors": []}
     if result["stop_reason"] == "complete":
-        figures["answer_digest"] = hashlib.sha256(listing.encode()).hexdigest()[:12]
+        figures["answer_digest"] = compute_digest(listing)
         question = f"{mesh_file.read_text()} {result['max_faults']} {result['scope']['seeds'][0]}"
-        figures["question"] = f"{mesh_file.name} {hashlib.sha256(question.encode()).hexdigest()[:12]}"
+        figures["question"] = f"{mesh_file.name} {compute_digest(question)}"
     elif result["stop_reason"] != "max-duration":
         figures["errors"].append(f"the stop reason is {result['stop_reason']}")
     expected_file = mesh_file.parent / "expected" / f"{mesh_file.stem}.seed1.request0.k{EXPECTED_SIZE}.txt"

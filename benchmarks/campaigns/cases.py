@@ -7,10 +7,12 @@ from pathlib import Path
 EXAMPLES_DIRECTORY = Path(__file__).resolve().parents[2] / "examples"
 LARGE_MESH = "large"
 WIDE_MESH = "wide"
+COMPANY_MESH = "company"
 # The options of `ldfi mesh generate`.
 GENERATED_MESHES = {
     LARGE_MESH: "--services 1000 --points 50000 --request-count 10000 --seed 77",
     WIDE_MESH: "--shape wide --request-count 10000",
+    COMPANY_MESH: "--flows 50 --services 1000",
 }
 
 
@@ -131,7 +133,10 @@ CASES = {
     "wide": replace(MAIN, mesh=WIDE_MESH, history_stride=1),
     "wide-1000": replace(MAIN, mesh=WIDE_MESH, worker_count=1000, history_stride=1),
     "large": replace(MAIN, mesh=LARGE_MESH, max_duration_s=1800, history_stride=1),
+    "company-night": Case("--experiment-delay 36s --no-probes", 14400, COMPANY_MESH),
     "solver-bound": Case("", 900, history_stride=1),
+    # The later campaigns run on JVMs that have compiled the solver.
+    "solver-bound-thrice": Case("", 900, campaign_count=3),
     "large-k3": Case("", 900, LARGE_MESH),
     "embedded": Case("", 300, worker_count=0),
     "embedded-large-k2": Case("--max-faults 2", 240, LARGE_MESH, worker_count=0),

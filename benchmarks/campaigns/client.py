@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from answers import check_answer
+from answers import check_answer, compute_digest
 from build import Build
 from cases import EXAMPLES_DIRECTORY, Case, Disturbance
 from nodes import STALLED_WORKER_STRIDE, LocalNodes
@@ -121,9 +121,27 @@ class Client:
         if not (output_directory / "result.json").exists():
             return {"errors": [f"no result.json; see {self.log_directory / f'client-{index}.log'}"]}
         result = json.loads((output_directory / "result.json").read_text())
+        if "parts" in result:
+            return self._read_parts(self._get_mesh_file(index), output_directory, result)
         keys = ("stop_reason", "complete_up_to", "duration_ms", "experiment_count", "round_count", "progress")
         return {
             **{key: result[key] for key in keys},
             "finding_count": len(result["findings"]),
             **check_answer(self.build, self._get_mesh_file(index), output_directory, result),
+        }
+
+    def _read_parts(self, mesh_file: Path, output_directory: Path, result: Any) -> dict[str, Any]:
+        parts = result["parts"]
+        names = [part["part"]["name"] for part in parts if part["stop_reason"] == "complete"]
+        with ThreadPoolExecutor(os.cpu_count()) as pool:
+            listings = pool.map(
+                lambda name: self.build.run_command("fault-sets", output_directory / "parts" / name), names
+            )
+            digests = {f"{mesh_file.name} {name}": compute_digest(listing) for name, listing in zip(names, listings)}
+        return {
+            "stop_reason": "complete" if len(names) == len(parts) else f"{len(names)}-of-{len(parts)}-parts",
+            "experiment_count": sum(part["experiment_count"] for part in parts),
+            "finding_count": sum(part["finding_count"] for part in parts),
+            "part_digests": digests,
+            "errors": [],
         }

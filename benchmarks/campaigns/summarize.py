@@ -61,7 +61,7 @@ def describe_run(run: dict[str, Any]) -> dict[str, Any]:
     case = CASES[run["case"]]
     campaign = max(run["campaigns"], key=lambda each: int(each.get("duration_ms", 0)))
     progress = campaign.get("progress", [])
-    figures = {"duration_s": round(campaign.get("duration_ms", 0) / 1000, 1)}
+    figures = {"duration_s": round(campaign.get("duration_ms", 1000 * campaign["command_s"]) / 1000, 1)}
     finding_times_s = [round(sample["elapsed_ms"] / 1000) for sample in progress if sample["finding_count"]]
     if finding_times_s:
         figures["first_finding_s"] = finding_times_s[0]
@@ -108,6 +108,8 @@ def print_runs(records: list[Any]) -> int:
             print(label, run["build"], *(f"{key}={value}" for key, value in describe_run(run).items()))
         for campaign in run.get("campaigns", []):
             errors += [f"{case_name} {run['build']}: {error}" for error in campaign["errors"]]
+            for name, digest in campaign.get("part_digests", {}).items():
+                digests_by_question[name].add(digest)
             if "answer_digest" in campaign:
                 digests_by_question[campaign.get("question", case_name)].add(campaign["answer_digest"])
     errors += [f"{name}: complete runs disagree" for name, found in digests_by_question.items() if len(found) > 1]
