@@ -77,6 +77,7 @@ final class CampaignQueue implements TaskListener {
     private final Set<TaskEntry> inheritedEntries = new LinkedHashSet<>();
 
     private final List<TaskEntry> overdueEntries = new ArrayList<>();
+    private final RoundDurations roundDurations = new RoundDurations();
     private final CostEstimate experimentCost;
     private final CostEstimate jobCost = new CostEstimate(INITIAL_COST_US);
     /** A new campaign has one task and then many, so until it has been observed it is assumed to need its share. */
@@ -114,6 +115,9 @@ final class CampaignQueue implements TaskListener {
         TaskEntry entry = new TaskEntry(this, task);
         entry.openedAtMs = lastTickMs;
         entriesByTaskId.put(task.id(), entry);
+        if (task instanceof Task.Run) {
+            roundDurations.recordOpening(search.getRound(task.id()));
+        }
         if (task instanceof Task.Run run && campaign.needsTargetChecks()) {
             entry.experimentKey = FailureWitnesses.computeKey(run.experiment());
             TaskEntry twin = entriesByExperimentKey.put(entry.experimentKey, entry);
@@ -131,6 +135,9 @@ final class CampaignQueue implements TaskListener {
         TaskEntry entry = entriesByTaskId.remove(task.id());
         entriesByExperimentKey.remove(entry.experimentKey, entry);
         entry.closed = true;
+        if (task instanceof Task.Run) {
+            roundDurations.recordClosing(search.getRound(task.id()), entry.firstResultUs);
+        }
         updateEntry(entry);
     }
 
@@ -289,6 +296,20 @@ final class CampaignQueue implements TaskListener {
                         || entry.openedAtMs == INHERITED_OPENING_MS
                         || (liveSlotCount < search.getOptions().workerCount()
                                 && getReadyCount() <= search.getOptions().workerCount() - liveSlotCount));
+    }
+
+    /** Returns the slow experiments that have newly taken much longer than most others of their round. */
+    List<TaskEntry> takeLateEntries(long nowMs) {
+        if (experimentCost.getMeanUs() < MIN_WAITING_COST_US) {
+            return List.of();
+        }
+        List<TaskEntry> lateEntries = leasedEntries.stream()
+                .filter(entry -> entry.task instanceof Task.Run
+                        && !entry.isLate
+                        && roundDurations.isLate(search.getRound(entry.task.id()), 1000 * (nowMs - entry.originalLeaseMs)))
+                .toList();
+        lateEntries.forEach(entry -> entry.isLate = true);
+        return lateEntries;
     }
 
     /** Returns the most slots that the campaign could recently have used. */

@@ -52,7 +52,7 @@ final class Dispatcher {
     /** Whether the commit window allows no further batch. */
     private boolean throttled;
 
-    /** {@code delayListener} receives each experiment that a lost worker has delayed, when it is leased. */
+    /** {@code delayListener} receives each experiment that a lost worker has delayed, when it is leased, and each that takes unusually long. */
     Dispatcher(Term term, SessionTable sessions, RetryPolicy retries, Consumer<TaskEntry> delayListener) {
         this.delayListener = delayListener;
         this.retries = retries;
@@ -107,6 +107,7 @@ final class Dispatcher {
         liveSlotCount = sessions.countLiveSlots();
         candidates.removeIf(session -> !canAccept(session));
         for (CampaignQueue queue : queuesById.values()) {
+            queue.takeLateEntries(nowMs).forEach(delayListener);
             queue.updateOverdueEntries(nowMs, liveSlotCount);
             queue.updatePeakDemand(nowMs);
             queue.waitTimer.updateWaits(queue.hasWork() && queue.leaseCount == 0, nowMs);

@@ -19,6 +19,9 @@ final class TaskEntry {
     /** The time of the last tick before the task was opened. */
     long openedAtMs;
 
+    /** The time of the last lease that was no copy, and that of the last lease. */
+    long originalLeaseMs;
+
     long lastLeaseMs;
     /** The worker of the last lease. */
     @Nullable
@@ -32,6 +35,8 @@ final class TaskEntry {
     long firstResultUs = -1;
 
     boolean closed;
+    /** Whether the search has been told that the experiment takes much longer than the others of its round. */
+    boolean isLate;
     /** Whether the entry is among the ready ones of its queue, which costs more to look up there. */
     boolean ready;
     /** The workers that were evicted while they held this solver job, and have not come back with it. */

@@ -80,6 +80,27 @@ class ChurnTest {
                 .allMatch(blocker -> blocker.getReason().endsWith("(1): " + late.host));
     }
 
+    @Test
+    void theNextRoundStartsWithoutAnExperimentThatTakesUnusuallyLong() {
+        SimulatedCluster cluster = SimulatedCluster.start(100, CoordinatorOptions.DEFAULT);
+        CampaignDefinition.Builder definition = cluster.defineCampaign("wide", Meshes.createFanOut(35), 1, SearchOptions.Mode.GUARDED).setExperimentDelayMs(EXPERIMENT_MS);
+        definition.getSearchOptionsBuilder().setPacking(SearchOptions.Packing.OFF.name());
+        Search search = cluster.getCampaign(cluster.submit(definition)).getSearch();
+        cluster.simulator.runFor(EXPERIMENT_MS / 2);
+        cluster.workers.stream()
+                .filter(worker -> cluster.getTarget("wide").runs.stream().noneMatch(run -> run.host().equals(worker.host)))
+                .limit(4)
+                .forEach(worker -> worker.taskTimeMs = () -> 10 * EXPERIMENT_MS);
+        cluster.simulator.runUntil(() -> countOpenCandidates(search) >= 50, 10 * EXPERIMENT_MS);
+        int lineageVersion = search.getLineageVersion();
+
+        cluster.simulator.runFor(EXPERIMENT_MS + FAULT_INTERVAL_MS);
+
+        assertThat(search.getLineageVersion()).isGreaterThan(lineageVersion);
+        assertThat(search.getOpenTasks())
+                .anyMatch(task -> isCandidate(task) && task.lineageVersion() <= lineageVersion);
+    }
+
     /** Each coordinator then restarts from a snapshot, and replays the delay from the campaign's history. */
     @Test
     void theNextRoundStartsWithoutTheExperimentOfALostWorker() {
