@@ -306,7 +306,8 @@ final class CampaignQueue implements TaskListener {
         List<TaskEntry> lateEntries = leasedEntries.stream()
                 .filter(entry -> entry.task instanceof Task.Run
                         && !entry.isLate
-                        && roundDurations.isLate(search.getRound(entry.task.id()), 1000 * (nowMs - entry.originalLeaseMs)))
+                        && roundDurations.isLate(
+                                search.getRound(entry.task.id()), 1000 * (nowMs - entry.originalLeaseMs)))
                 .toList();
         lateEntries.forEach(entry -> entry.isLate = true);
         return lateEntries;

@@ -21,12 +21,15 @@ final class JobPlanner {
     /** The packs of one round, if the workers are no reason to use more. Fewer packs collide more and add rounds. */
     private static final int PACKS_PER_ROUND = 128;
     /**
-     * With few workers, slow packs run in rounds of this many waves, but of at least so many packs. What they teach makes about half of the
-     * remaining witnesses needless; journal/version-2-lineage.md.
+     * With few workers, a round of slow packs is one wave of them, because what it teaches makes many of the remaining witnesses needless.
+     * It has at least this many packs, and one for so many states; journal/company-night.md.
      */
-    private static final int WAVES_PER_SLOW_ROUND = 4;
-
     private static final int MIN_SLOW_PACK_COUNT = 16;
+
+    private static final int STATES_PER_SLOW_PACK = 3000;
+
+    /** A job packs only its own witnesses, so with fewer packs than these for each seed it leaves them half empty. */
+    private static final int MIN_SLOW_PACKS_PER_PART = 8;
 
     /** Below this cost of an experiment, packing takes more solver time than it saves. */
     private static final double MIN_PACKED_EXPERIMENT_MS = 1;
@@ -384,15 +387,23 @@ final class JobPlanner {
         int maxCount = gathersBySize || isMostlySearch || store.getStateCount() > LARGE_STATE_COUNT
                 ? MANY_RULE_PARTS
                 : FEW_RULE_PARTS;
+        if (waveSize == Integer.MAX_VALUE && isRoundExpensive() && shouldPack()) {
+            maxCount = Math.min(maxCount, Math.max(1, countSlowPacks() / MIN_SLOW_PACKS_PER_PART));
+        }
         return Math.min(Math.min(options.workerCount(), maxCount), 1 + store.getStateCount() / STATES_PER_PART);
+    }
+
+    /** Returns the most packs of each seed in a round that is not planned as one wave. */
+    private int countSlowPacks() {
+        int count = Math.max(context.getWorkerShare(), store.getStateCount() / STATES_PER_SLOW_PACK);
+        return Math.max(
+                1, Math.max(MIN_SLOW_PACK_COUNT, count) / options.seeds().size());
     }
 
     private Packing.Builder planPacking(int partCount, ListedWitnesses witnesses) {
         boolean fillsOneWave = waveSize < Integer.MAX_VALUE;
         boolean savesRounds = fillsOneWave && options.packing() == SearchOptions.Packing.AUTO;
-        int maxCount = isRoundExpensive()
-                ? Math.max(MIN_SLOW_PACK_COUNT, WAVES_PER_SLOW_ROUND * context.getWorkerShare())
-                : Integer.MAX_VALUE;
+        int maxCount = isRoundExpensive() ? countSlowPacks() : Integer.MAX_VALUE;
         int spreadCount = savesRounds
                 ? waveSize - Math.min(lastDeferredCount, waveSize / 2)
                 : Math.min(PACKS_PER_ROUND, maxCount / 2);

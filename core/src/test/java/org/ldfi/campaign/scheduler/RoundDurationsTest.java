@@ -9,7 +9,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RoundDurationsTest {
     @ParameterizedTest
     @CsvSource({"100, 90, 40, true", "100, 90, 38, false", "100, 89, 99, false", "40, 39, 99, false"})
-    void experimentIsLateOnlyLongAfterMostOfALargeRound(int openedCount, int closedCount, long elapsedS, boolean isLate) {
+    void experimentIsLateOnlyLongAfterMostOfALargeRound(
+            int openedCount, int closedCount, long elapsedS, boolean isLate) {
         RoundDurations durations = new RoundDurations();
         IntStream.range(0, openedCount).forEach(index -> durations.recordOpening(2));
         IntStream.range(0, closedCount).forEach(index -> durations.recordClosing(2, 36_000_000));

@@ -83,12 +83,15 @@ class ChurnTest {
     @Test
     void theNextRoundStartsWithoutAnExperimentThatTakesUnusuallyLong() {
         SimulatedCluster cluster = SimulatedCluster.start(100, CoordinatorOptions.DEFAULT);
-        CampaignDefinition.Builder definition = cluster.defineCampaign("wide", Meshes.createFanOut(35), 1, SearchOptions.Mode.GUARDED).setExperimentDelayMs(EXPERIMENT_MS);
+        CampaignDefinition.Builder definition = cluster.defineCampaign(
+                        "wide", Meshes.createFanOut(35), 1, SearchOptions.Mode.GUARDED)
+                .setExperimentDelayMs(EXPERIMENT_MS);
         definition.getSearchOptionsBuilder().setPacking(SearchOptions.Packing.OFF.name());
         Search search = cluster.getCampaign(cluster.submit(definition)).getSearch();
         cluster.simulator.runFor(EXPERIMENT_MS / 2);
         cluster.workers.stream()
-                .filter(worker -> cluster.getTarget("wide").runs.stream().noneMatch(run -> run.host().equals(worker.host)))
+                .filter(worker -> cluster.getTarget("wide").runs.stream()
+                        .noneMatch(run -> run.host().equals(worker.host)))
                 .limit(4)
                 .forEach(worker -> worker.taskTimeMs = () -> 10 * EXPERIMENT_MS);
         cluster.simulator.runUntil(() -> countOpenCandidates(search) >= 50, 10 * EXPERIMENT_MS);
