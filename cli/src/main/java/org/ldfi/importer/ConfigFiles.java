@@ -4,18 +4,22 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
+import org.apache.commons.lang3.Strings;
 import org.ldfi.mesh.MeshLimits;
 import org.ldfi.meshfile.TextFile;
 import org.ldfi.meshfile.YamlNode;
 import org.ldfi.meshfile.YamlTreeBuilder;
+import org.ldfi.model.InputException;
 import org.ldfi.report.text.Formats;
 
 /** Reads the documents of configuration files, and finds values in them. */
@@ -28,22 +32,34 @@ final class ConfigFiles {
 
     /** Returns the documents in {@code sources}, which are files or directories. The items of a Kubernetes {@code List} count as documents. */
     static List<YamlNode> readDocuments(List<Path> sources) {
-        return sources.stream()
-                .flatMap(source -> TraceFiles.listFiles(source).stream()
-                        .filter(path -> path.equals(source)
-                                || FILE_NAME.matcher(path.toString()).matches()))
-                .distinct()
-                .flatMap(path -> parseDocuments(path).stream())
-                .filter(document -> !"".equals(document.text()))
+        Map<Path, List<YamlNode>> documentsByFile = new LinkedHashMap<>();
+        for (Path source : sources) {
+            long documentCount = TraceFiles.listFiles(source).stream()
+                    .filter(path -> path.equals(source)
+                            || FILE_NAME.matcher(path.toString()).matches())
+                    .mapToLong(path -> documentsByFile
+                            .computeIfAbsent(path, ConfigFiles::parseDocuments)
+                            .size())
+                    .sum();
+            if (documentCount == 0) {
+                throw new InputException(source
+                        + ": it holds no configuration; expected YAML, JSON or .properties files that are not empty");
+            }
+        }
+        return documentsByFile.values().stream()
+                .flatMap(List::stream)
                 .flatMap(document ->
                         hasKind(document, "List") ? document.readList("items").stream() : Stream.of(document))
                 .toList();
     }
 
     private static List<YamlNode> parseDocuments(Path path) {
-        return path.toString().endsWith(".properties")
+        List<YamlNode> documents = Strings.CI.endsWith(path.toString(), ".properties")
                 ? List.of(SpringProperties.parseProperties(TextFile.read(path), path.toString()))
                 : YamlTreeBuilder.parseAll(TextFile.read(path), path.toString());
+        return documents.stream()
+                .filter(document -> !"".equals(document.text()))
+                .toList();
     }
 
     static boolean hasKind(YamlNode document, String... kinds) {

@@ -17,6 +17,10 @@ import org.ldfi.meshfile.YamlNode;
 
 /** Replaces observed and assumed values of a drafted mesh by configured ones. */
 final class MeshConfiguration {
+    /** Those that the import reads, and those that cannot change how a call fails. */
+    private static final String[] KNOWN_KINDS = StringUtils.split(
+            "Deployment StatefulSet HorizontalPodAutoscaler Node VirtualService DestinationRule Service ServiceAccount Namespace Secret");
+
     private MeshConfiguration() {}
 
     /** Returns the {@linkplain IstioSettings#describeUnusedRoutes unused routes}, which are among the {@code omissions} too. */
@@ -65,6 +69,9 @@ final class MeshConfiguration {
             } else if (findText(document, "kind").isEmpty()) {
                 omissions.add(formatLocation(document)
                         + ": this is no configuration of Kubernetes, Istio, Envoy, gRPC or Resilience4j");
+            } else if (!ConfigFiles.hasKind(document, KNOWN_KINDS)) {
+                omissions.add("the resources of the kind '"
+                        + MeshNames.formatName(findText(document, "kind").orElseThrow()) + "' are not imported");
             }
         }
         return Stream.of(applications, channels, proxies).flatMap(List::stream).toList();

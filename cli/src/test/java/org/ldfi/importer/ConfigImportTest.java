@@ -159,6 +159,17 @@ class ConfigImportTest {
     }
 
     @Test
+    void noConfigurationIsIgnoredSilently() throws IOException {
+        assertThat(importConfig("filter.yaml", "{kind: EnvoyFilter}\n---\n{kind: Service}"))
+                .contains("the kind 'EnvoyFilter' are not imported")
+                .doesNotContain("'Service'");
+        assertThat(importConfig("shop.PROPERTIES", "resilience4j.retry.instances.bank.maxAttempts=4"))
+                .contains("attempts: 4");
+        assertThatThrownBy(() -> importConfig("empty.yaml", ""))
+                .hasMessageContaining("empty.yaml: it holds no configuration");
+    }
+
+    @Test
     void theCheckReportsAChangedRouteOfAnUntracedFallback() throws IOException {
         String config =
                 "{kind: VirtualService, spec: {hosts: [standby], http: [{match: [{sourceLabels: {app: shop}}], retries: {attempts: 1}}]}}";
