@@ -189,6 +189,7 @@ final class Session {
         if (queue.campaign.needsTargetChecks()) {
             activeTargetNames.add(queue.campaign.getDefinition().getTarget().getName());
         }
+        entry.originalLeaseMs = entry.holderCount == 0 ? nowMs : entry.originalLeaseMs;
         entry.lastLeaseMs = nowMs;
         entry.lastHolder = identity;
         queue.chargeTime(lease.costUs());

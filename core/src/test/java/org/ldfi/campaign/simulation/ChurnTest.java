@@ -96,8 +96,10 @@ class ChurnTest {
                 .forEach(worker -> worker.taskTimeMs = () -> 10 * EXPERIMENT_MS);
         cluster.simulator.runUntil(() -> countOpenCandidates(search) >= 50, 10 * EXPERIMENT_MS);
         int lineageVersion = search.getLineageVersion();
+        cluster.simulator.runFor(EXPERIMENT_MS + 2_000);
+        assertThat(search.getLineageVersion()).isEqualTo(lineageVersion);
 
-        cluster.simulator.runFor(EXPERIMENT_MS + FAULT_INTERVAL_MS);
+        cluster.simulator.runFor(2_000);
 
         assertThat(search.getLineageVersion()).isGreaterThan(lineageVersion);
         assertThat(search.getOpenTasks())
