@@ -146,9 +146,14 @@ public final class FamilySearch {
         families.forEach(family -> stack.addLast(FamilyCodec.decodeFamily(family, program, known.products)));
         deferredFamilies.clear();
         long startCount = meter.getCount();
-        while (!stack.isEmpty() && meter.getCount() - startCount <= workLimit) {
+        // Each job resolves the conflicts of its families anew, so one that ends among those steps may have gained
+        // nothing.
+        boolean hasProgress = false;
+        while (!stack.isEmpty() && (!hasProgress || meter.getCount() - startCount <= workLimit)) {
             long startWork = getWork();
             Family family = stack.removeLast();
+            startCount = hasProgress ? startCount : meter.getCount();
+            hasProgress |= family.conflicts().isEmpty();
             stack.addAll(visitFamily(family, size, known, listener));
             meter.addWork(WORK_PER_FAMILY + family.conflicts().size() + (getWork() - startWork) / INTS_PER_WORK_UNIT);
         }
