@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.store.LogStore;
 import org.ldfi.cluster.store.TrialUpgrade;
 import org.ldfi.model.InputException;
+import org.ldfi.solver.SearchVersion;
 import picocli.CommandLine.Option;
 
 /** Refuses a log whose upgrade loses results, unless the operator allows that. */
@@ -21,7 +23,11 @@ final class UpgradeOption {
     }
 
     void checkLog(ClusterDirectory directory, Path dataDirectory) throws IOException {
-        List<Long> campaignIds = isLossAllowed ? List.of() : TrialUpgrade.findAffectedCampaigns(dataDirectory);
+        // The trial reads the whole log, which would delay every restart.
+        boolean isUpgraded = LogStore.findHeader(dataDirectory, directory.readConfig())
+                .filter(header -> header.getEpoch().getSearchVersion() == SearchVersion.CURRENT)
+                .isPresent();
+        List<Long> campaignIds = isLossAllowed || isUpgraded ? List.of() : TrialUpgrade.findAffectedCampaigns(dataDirectory);
         if (!campaignIds.isEmpty()) {
             throw new InputException(
                     ("%1$s: an upgrade would lose findings or failing sets of the campaigns %2$s, which a"

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -182,6 +183,19 @@ class LogStoreTest {
         }
         Files.delete(findFile("snapshot.2_10"));
         assertThatThrownBy(store::inspectLog).hasMessageContaining("lacks entry 0");
+    }
+
+    @Test
+    void anEarlyVerificationHidesNoDamageToTheSnapshot() throws IOException {
+        store.startVerification();
+        assertThat(store.inspectLog().lastEntry()).isEqualTo(LogPositions.of(3, 15));
+        Path snapshot = findFile("snapshot.2_10");
+        FileTime modificationTime = Files.getLastModifiedTime(snapshot);
+        Files.setLastModifiedTime(Files.write(snapshot, flipBit(SNAPSHOT.clone(), 0)), modificationTime);
+
+        assertThatThrownBy(store::inspectLog).isInstanceOf(DamagedLogException.class);
+        store.startVerification();
+        assertThatThrownBy(store::inspectLog).isInstanceOf(DamagedLogException.class);
     }
 
     @Test

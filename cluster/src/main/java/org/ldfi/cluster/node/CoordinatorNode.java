@@ -42,14 +42,21 @@ public record CoordinatorNode(
     /** Serves until {@code stop} is counted down. */
     public void run(CountDownLatch stop) throws IOException, InterruptedException {
         ClusterConfig config = directory.readConfig();
+        try (LogStore store = new LogStore(dataDirectory, config)) {
+            store.startVerification();
+            runOnStore(config, store, stop);
+        }
+    }
+
+    private void runOnStore(ClusterConfig config, LogStore store, CountDownLatch stop)
+            throws IOException, InterruptedException {
         CoordinatorAddress address = config.getCoordinator(name);
         String host = bindHost == null ? address.host() : bindHost;
         Credentials credentials = directory.loadCredentials(Role.COORDINATOR);
         List<CoordinatorAddress> peerAddresses = config.listNodes().stream()
                 .filter(peer -> !peer.equals(address))
                 .toList();
-        try (LogStore store = new LogStore(dataDirectory, config);
-                CoordinatorChannels peers = new CoordinatorChannels(peerAddresses, credentials);
+        try (CoordinatorChannels peers = new CoordinatorChannels(peerAddresses, credentials);
                 MetricsServer metrics =
                         new MetricsServer(new InetSocketAddress(host, address.metricsPort()), credentials)) {
             new DataDirectoryRecord(directory, name).recordStart(dataDirectory);

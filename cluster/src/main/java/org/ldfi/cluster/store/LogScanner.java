@@ -75,15 +75,17 @@ final class LogScanner {
             Path file, long validBytes, @Nullable Exception failure) {}
 
     /** Reads the latest snapshot and the segments that it does not cover. */
-    LogScanner(RaftFiles files) throws IOException {
+    LogScanner(RaftFiles files, EarlyVerification verification) throws IOException {
         this.files = files;
-        last = files.getSnapshots().listPositions().stream().findFirst().orElse(LogPositions.EMPTY);
+        SnapshotFiles snapshots = files.getSnapshots();
+        LogPosition snapshot = snapshots.listPositions().stream().findFirst().orElse(LogPositions.EMPTY);
+        last = snapshot;
         snapshotIndex = last.getIndex();
-        if (!last.equals(LogPositions.EMPTY)) {
-            files.getSnapshots().verifySnapshot(last);
-        }
         for (Segment segment : listSegments()) {
             scanSegment(segment);
+        }
+        if (!snapshot.equals(LogPositions.EMPTY) && !verification.hasVerified(snapshots.getFile(snapshot))) {
+            snapshots.verifySnapshot(snapshot);
         }
     }
 

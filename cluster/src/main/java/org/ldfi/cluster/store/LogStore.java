@@ -50,6 +50,7 @@ public final class LogStore implements Closeable {
     private final ClusterConfig config;
     private final HeaderFile headerFile;
     private final DirectoryLock lock;
+    private EarlyVerification earlyVerification = EarlyVerification.NONE;
 
     /** What a disk holds. {@code term} is at least the term of {@code lastEntry}. */
     public record Content(Epoch epoch, VoterSet voters, long term, LogPosition lastEntry) {
@@ -139,6 +140,11 @@ public final class LogStore implements Closeable {
         return Files.exists(headerFile.getPath());
     }
 
+    /** Starts the longest part of the next {@link #inspectLog} on another thread. */
+    public void startVerification() {
+        earlyVerification = EarlyVerification.start(dataDirectory);
+    }
+
     /**
      * Verifies the log, after cleaning up what a crash left.
      *
@@ -146,6 +152,8 @@ public final class LogStore implements Closeable {
      * @throws InputException if the log belongs to another cluster or format version
      */
     public Content inspectLog() throws IOException {
+        EarlyVerification verification = earlyVerification;
+        earlyVerification = EarlyVerification.NONE;
         SyncedFiles.createPrivateDirectory(dataDirectory);
         SyncedFiles.deleteTree(getIncomingDirectory());
         completeReplacement();
@@ -153,7 +161,7 @@ public final class LogStore implements Closeable {
         if (!Files.exists(logDirectory)) {
             return Content.EMPTY;
         }
-        Content content = scanLog(true);
+        Content content = scanLog(true, verification);
         SyncedFiles.deleteTemporaryFiles(headerFile.getPath());
         RaftFiles files = findRaftFiles();
         SyncedFiles.deleteTree(files.getTemporaryDirectory());
@@ -179,15 +187,15 @@ public final class LogStore implements Closeable {
 
     /** Verifies the log without changing it. While Ratis runs, a file that it deletes meanwhile may fail the check. */
     public void verifyLog() throws IOException {
-        scanLog(false);
+        scanLog(false, EarlyVerification.NONE);
     }
 
-    private Content scanLog(boolean isTrimmed) throws IOException {
+    private Content scanLog(boolean isTrimmed, EarlyVerification verification) throws IOException {
         try {
             RaftFiles files = findRaftFiles();
             StoreHeader header = headerFile.readHeader(files);
             CommitMark.Value mark = CommitMark.readValue(getCommitMarkFile());
-            LogScanner scanner = new LogScanner(files);
+            LogScanner scanner = new LogScanner(files, verification);
             LogPosition last = scanner.getLastEntry();
             if (last.getIndex() < mark.index()
                     || LogPositions.ORDER.compare(last, header.getEpoch().getStart()) < 0) {

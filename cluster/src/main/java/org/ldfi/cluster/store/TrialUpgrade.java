@@ -30,7 +30,7 @@ public final class TrialUpgrade {
         AtomicBoolean isLastEntryOld = new AtomicBoolean();
         try {
             files = LogStore.locateRaftFiles(dataDirectory);
-            scanner = new LogScanner(files);
+            scanner = new LogScanner(files, EarlyVerification.NONE);
             readEntries(scanner, (stored, entry) -> isLastEntryOld.set(!LossyUpgrades.hasEndRecords(entry)));
         } catch (NoSuchFileException | DamagedLogException e) {
             // A missing or damaged log is never applied: the coordinator copies the log of a peer.
