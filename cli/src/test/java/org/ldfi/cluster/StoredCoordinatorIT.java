@@ -46,7 +46,11 @@ class StoredCoordinatorIT {
         "3, killed",
         "3, stopped",
         "4, killed",
-        "4, stopped"
+        "4, stopped",
+        "5, killed",
+        "5, stopped",
+        "6, killed",
+        "6, stopped"
     })
     void anUpgradeKeepsCampaignsVerdictsAndExperiments(int formatVersion, String shutdown) throws IOException {
         boolean isReconstructed = formatVersion < 4 && shutdown.equals("killed");
