@@ -47,3 +47,14 @@ releasing probes too was not tried. Under churn the longest sampled wait for a v
 I expected the leader to limit them. On istio-layered it does not: an earlier run of 95 s kept 190 workers busy for the 20 s in the middle of the last size. But the first 40 s are a chain of rounds
 with up to about 40 jobs each, mostly on JVMs that have not compiled the solver, and the last 15 s have one to three long jobs. first-night-saga has three waves of jobs, and at most 15 busy workers between them.
 The cause of those gaps was not found.
+
+## The coordinator's heap between batches is no leak
+
+The growth from 43 to 62 MiB is the cache of Ratis, which holds the open log segment and up to four closed ones of 8 MiB. One coordinator ran campaigns on playback-small.yaml with k=2, and a full collection preceded each figure.
+
+| live heap after | 5 campaigns | 20 | 40 | 60 | 80 |
+| --- | --- | --- | --- | --- | --- |
+| The default segments; the log reached 21 MiB | 21.9 MiB | 28.1 | 35.8 | 43.5 | |
+| `--snapshot-threshold 2097152`, so segments of 1 MiB | 21.9 MiB | 22.0 | 22.5 | 24.7 | 24.0 |
+
+In the first row, the classes that grew were log entries and their bytes. The worker stayed at 15.8 MiB. The disk does grow with the retained campaigns, by 0.3 MiB for each of these, up to the documented limits.

@@ -29,3 +29,28 @@ release could not form a cluster. Ant's `stripjavacomments` was not tried, since
 - For the same reason the new version may number later campaigns differently, so a report also names its submission key's hash.
 - A campaign that had spent `--max-duration` would have ended again at once, with none of its findings confirmed. The duration starts again.
 - Lineage named the experiment that showed an alternative by the order of delivery, which is no longer the order of counting.
+
+## Keeping the lineage
+
+The rejected option above, feeding the stored observations to the new search, is now built for the guarded search. Its objection was that a fix to trace reduction would leave wrong lineage in place.
+
+| what says that stored observations are still valid | outcome |
+| --- | --- |
+| A digest of the sources that produce them | Those include the lineage graph, which nearly every release changes. Not built. |
+| A field in each log entry | Release 0.5.0 wrote none, and would need a special case. Not built. |
+| **A constant in the first 16 bits of the search version** | Chosen; its value is that of 0.5.0's digest. `EvidenceVersionTest` hashes 560 reduced traces of fixed meshes, and gives the same digest with the jar of 0.5.0. It runs no probes. |
+
+- An observation holds only what the worker's lineage lacked, and may continue from a state that was copied between two deltas. One delta for each observation would repeat the copying 900 times.
+  The graph instead keeps an alternative whose source is missing, copies, and tries again.
+- A snapshot's history names tasks and not experiments. Results are matched by their judgements, and a wrong match changes no fact.
+- An inherited run counts as known, but not as a result of this version. So findings are confirmed again, and only outcomes are compared. If a known run cannot be derived, the inherited runs may run again.
+- The whole-run and inferred searches still repeat what they need: their observations number points by deltas that the log does not hold.
+
+A running campaign of 0.5.0 on playback.yaml, with k=3, 200 slots and a delay of 3 s, was upgraded to a build with another solver. Both answers equal the expected file.
+
+| campaign | counted before | run again | all runs after the upgrade |
+| --- | --- | --- | --- |
+| With probes, stopped by SIGTERM | 394 | 4, all confirmations | 350 |
+| Without probes, coordinator killed | 768 | 6, all confirmations | 180, of which 120 are the audit |
+
+The first entry of the new version took 1.0 s to apply in the second case.

@@ -27,7 +27,8 @@ final class UpgradeOption {
         boolean isUpgraded = LogStore.findHeader(dataDirectory, directory.readConfig())
                 .filter(header -> header.getEpoch().getSearchVersion() == SearchVersion.CURRENT)
                 .isPresent();
-        List<Long> campaignIds = isLossAllowed || isUpgraded ? List.of() : TrialUpgrade.findAffectedCampaigns(dataDirectory);
+        List<Long> campaignIds =
+                isLossAllowed || isUpgraded ? List.of() : TrialUpgrade.findAffectedCampaigns(dataDirectory);
         if (!campaignIds.isEmpty()) {
             throw new InputException(
                     ("%1$s: an upgrade would lose findings or failing sets of the campaigns %2$s, which a"
