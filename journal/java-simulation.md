@@ -67,3 +67,52 @@ Filibuster's examples, without an audit. The time is that of a campaign in a new
 
 The default kinds look best, but miss the two bugs that need an error response. Filibuster has 3 to 6 faults for each call, and these runs have 3. Expedia cannot go lower: the handler sees each of 3 by 3 pairs of results.
 A first test asserted 15 runs for Audible, and failed with 17, because packing depends on measured times.
+
+## A misspelt counter
+
+Only `@LdfiTest` compared the asserted counters with the incremented ones, after the campaign. No single run can decide it, since a correct counter may be reached only under faults.
+
+| option | result |
+| --- | --- |
+| An error in any run that increments a counter without a maximum | Rejected: it breaks correct programs of 0.5.0. |
+| A rule on the spans of every target | Rejected: meshes and breakers have counters that nothing tests. |
+| A coverage gap that a worker opens, and that any increment closes | The last discovery won, so a worker that had not seen the increment opened it again. |
+| The same, with a closure that is final | Chosen. The result does not depend on the order of the workers. |
+
+## Two runs that differ
+
+The coordinator has only digests. A worker that declared the difference itself would end a campaign for a failure that a broken or stalled machine caused. So `RecentRuns` only adds the first differing
+span to the coordinator's message. That needs both runs in one process, so a cluster still prints two digests.
+
+## Jitter
+
+Resilience4j 2.1 to 2.4 calls `Math.random`, and a `Retry` that a handler creates is visible only through its sleep.
+
+| option | result |
+| --- | --- |
+| Remember the first duration of each backoff | Rejected on paper: a replay in another process would differ. |
+| Replace the JVM's generator | Rejected on paper: compiled code may hold the old one as a constant. |
+| Seed the generator whenever a handler goes on | Rejected on paper: two invocations would draw one idempotency key, and a double charge would pass. |
+| Find the positions where a draw precedes a backoff, and seed only those in a further pass | Chosen. It reads the generator with `sun.misc.Unsafe`; without that, jitter gives no verdict as before. |
+
+The breaker case takes 613 experiments without jitter and 618 with it, for the same three findings.
+
+## Mid-run crashes
+
+A crash is an event on the timeline of the breakers, so a handler that ran first sees it in the next pass. `crash-before` needs steps, so an empty span precedes each call and increment of a handler.
+Those spans changed neither the ids nor the experiment counts of Audible and Netflix, and `TwentyServicesTest` took 5.9 s with them and 6.3 s without, in one run each.
+
+## Half of Filibuster's executions is below the limit
+
+Filibuster injects two exceptions and one to four statuses into each call: 38 single faults in Audible. These runs inject `crash`, `drop-request` and `error`, which are its two exceptions and one status, up to
+three at once, with no audit. The count is of distinct fault sets. Each handler reads which failure it got, and a run shows one path of each handler, so an exact search must run each path once.
+
+| example | target | runs | limit | how the limit is counted |
+| --- | --- | --- | --- | --- |
+| Expedia | 8 | 13 | 13 | 1 without faults, and 3 failures of the first call times 4 results of the second |
+| Audible | 15 | 24 | 22 | 1 without faults, and 3 for each of the 7 calls whose failure ends the request. The 3 failures of `stats` fit into other runs. |
+| Mailchimp | 67 | 47 | | |
+| Netflix | 2,335 with its bugs | 406 | | |
+
+Without `error`, Audible's limit is 15, but its bug needs that fault. On 2 idle cores and in a new JVM, three runs each took 1.7 s for Audible, 1.5 to 1.7 s for Expedia, 1.8 to 1.9 s for Mailchimp and 3.6 s for Netflix.
+Expedia loads 4,350 classes, so 1.5 s is the JVM's start. Netflix spends the rest in a solver that is not compiled yet. Its cold first runs also make the search pack, which costs 9.4 CPU seconds and 406 runs, against 6.6 and 349 without packing.

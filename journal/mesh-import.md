@@ -9,7 +9,7 @@ Only the chosen options were built, so the others have no numbers.
 
 | question | chosen | rejected |
 | --- | --- | --- |
-| Provenance | A comment beside each value | New keys would need a new version of the format. But a finding cannot name its assumptions yet; the verdict only says that there are some. |
+| Provenance | A comment beside each value | New keys would need a new version of the format. |
 | A failure that was survived once | Only that kind of failure is tolerated | All kinds would hide a fallback that misses timeouts. |
 | Parallel calls that each failed harmlessly | A quorum, if all branches are like that | Independent optional calls would pass the loss of all copies of a log. |
 | Endpoints without a route | The first segment of the path | Merging many siblings still copies the names of a few users. |
@@ -73,3 +73,58 @@ On 2 cores of a loaded machine, with 500 bytes of OTLP for each span:
 The old generation started at a share of the machine's memory, and filled before its first collection. Parsing takes 45% of the main thread; a second thread was not tried.
 
 **Open.** Branches that depend on data, not on an attribute, all run in the mesh. A sequence inside one parallel branch becomes further branches.
+
+## Findings that rest on an assumption
+
+A finding lists the assumed values of the calls that fail in its run. Running it again with each value relaxed was rejected on paper: `replicas` helps only together with `attempts` and `failover`, so
+single changes would clear findings that do rest on them.
+
+**Wrong guesses.** That `observed` was one fact: `map: {error: degraded}` only assumes that a timeout is fatal, so the comment now names such results. And that every verdict said that it was about a model: a campaign
+with several parts, which is the default for an import, wrote each flow as JSON and lost the comments.
+
+## A real application
+
+The gateway of `examples/http` and Java ports of its seven other services ran as 11 processes under the OpenTelemetry agent 2.34.0. The port of the artwork service passes its context on, so three defects remain. `ldfi run --services`
+finds them at k=1. An override adds the counter for the double charge, which no trace shows.
+
+| traces | findings of the mesh | sets |
+| --- | --- | --- |
+| 803, recorded during that campaign | The same 3 | 5 of the 6 real sets whose kind a mesh has, and no other |
+| 84, recorded without ldfi while one process at a time was paused or killed | The same 3, and 4 more | The same 5, and 6 with `error`, which no trace had |
+
+The sixth is `crash-during` on the ratings call: a real caller sees a closed connection, and one in a mesh waits for its timeout. The first import was useless, for these reasons:
+
+| wrong guess | what happened | now |
+| --- | --- | --- |
+| A server's parent is its client. | ldfi's proxies replace the parent's id, so each service became a flow, and all callees one peer. | `OrphanLinks` matches by path and time. |
+| The path identifies an unreached callee. | The images and the CDN both serve `/poster`. | The host and port count first. |
+| An exception without "connect" in its name is an error response. | Java reports a closed connection as `IOException`. | An HTTP call without a status is `unavailable`. |
+| No success is slower than the timeout. | A first call in a new JVM was. | A timeout that repeats counts. |
+
+## Outlier detection
+
+The sidecar refuses a call only when every replica is ejected. So `outlierDetection` becomes a breaker with the threshold of one host times the replicas, and only if `maxEjectionPercent` and `minHealthPercent` allow that.
+Istio cannot express a threshold below the number of replicas. Exporting those breakers as outlier detection anyway missed 6 of the 44 pairs of istio-layered, so `--limits` writes them as Resilience4j properties.
+
+| mesh, with `--limits` | size 1: missed; extra | size 2: missed; extra |
+| --- | --- | --- |
+| playback | 0 of 1; 31 | 0 of 19; 314 |
+| first-night-saga | 0 of 765; 34 | 0 of 725; 9 |
+| istio-layered | 0 of 9; 8 | 0 of 44; 473 |
+| grpc-scatter | 0 of 7; 24 | 0 of 41; 2,271 |
+
+The change that `mesh check` missed was to one of two routes of one caller, which the import merges. The first guess, a route that no trace uses, did not catch it. The mesh now lists the settings of both kinds of route, and the check compares them.
+
+## Two threads
+
+`benchmarks/generate_traces.py 1000000` writes 516 MB. On 2 cores of a loaded machine, only tokenizing it takes 3.1 s. Building trees took about 30% of the import, and the temporary file 20%.
+
+| change, one run each on those cores | time | CPU time |
+| --- | --- | --- |
+| 0.5.0 | 16.7 s | 22.2 s |
+| OTLP without a tree, and a second thread | 13.0 s | 22.9 s |
+| Also a dictionary of span descriptions, and loops in place of lambdas in the reader | 13.2 s | 21.6 s |
+| Also `-XX:FreqInlineSize=100` | 11.8 s | 18.2 s |
+
+The load varied between those runs. On 2 idle cores, three alternating runs took 10.5 to 11.2 s and 400 MB before, and 6.2 to 7.2 s and 380 MB after. Ten million spans from a pipe took 50 s and 399 MB.
+The profile is now flat, and the JIT compiler takes over a quarter of the CPU time.

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.ldfi.mesh.MeshLimits;
@@ -130,21 +131,20 @@ final class IstioSettings implements CallPolicy.Source {
     }
 
     /**
-     * Returns the settings of the routes that name a traced caller and apply to none of its calls, by a text that starts with that caller.
-     * Such a route is often that of a fallback which no trace has exercised.
+     * Returns the settings of the routes that name a traced caller, by a text that starts with that caller. Call it after {@link #findPolicy}.
+     * It adds those to the omissions that were merged or apply to no call, as for a fallback that no trace has exercised.
      */
-    Map<String, String> describeUnusedRoutes() {
+    Map<String, String> describeCallerRoutes() {
         Map<String, String> settingsByRoute = new TreeMap<>();
         routesByCaller.forEach((key, routes) -> {
-            if (routes.stream().noneMatch(appliedRoutes::contains)) {
-                settingsByRoute.put(
-                        key.caller() + ": no trace uses its route to " + key.host()
-                                + (key.uri().isEmpty() ? "" : "." + key.uri()) + ", which has ",
-                        routes.stream()
-                                .map(route -> readRoute(route, false).describeRetries())
-                                .sorted()
-                                .distinct()
-                                .collect(Collectors.joining(" or ")));
+            String route = key.caller() + ": no step has exactly its route to " + key.host()
+                    + (key.uri().isEmpty() ? "" : "." + key.uri()) + ", which has ";
+            Set<String> settings = routes.stream()
+                    .map(node -> readRoute(node, false).describeRetries())
+                    .collect(Collectors.toCollection(TreeSet::new));
+            settingsByRoute.put(route, String.join(" or ", settings));
+            if (settings.size() > 1 || routes.stream().noneMatch(appliedRoutes::contains)) {
+                omissions.add(route + settingsByRoute.get(route));
             }
         });
         return settingsByRoute;

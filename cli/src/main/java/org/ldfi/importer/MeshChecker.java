@@ -47,7 +47,7 @@ public final class MeshChecker {
         Map<String, String> settingsByRoute = MeshConfiguration.applyDocuments(draft, documents, new HashSet<>());
         Map<String, Map<String, Object>> draftedServices = MeshConfiguration.getChildren(draft, "services");
         MeshChecker checker = new MeshChecker(meshText, !configSources.isEmpty());
-        checker.checkUnusedRoutes(meshText.replace("\r", ""), settingsByRoute);
+        checker.checkOmittedRoutes(meshText.replace("\r", ""), settingsByRoute);
         List<String> fallbacks = new ArrayList<>();
         List<String> untracedEndpoints = new ArrayList<>();
         Set<EndpointId> knownEndpoints = new HashSet<>();
@@ -75,8 +75,8 @@ public final class MeshChecker {
         return new Result(checker.differences, fallbacks, untracedEndpoints, traces.traceCount());
     }
 
-    /** The mesh lacks the calls of these routes, so only its comments hold their earlier settings. */
-    private void checkUnusedRoutes(String meshText, Map<String, String> settingsByRoute) {
+    /** Only the comments of the mesh hold the earlier settings of a route that no step expresses. */
+    private void checkOmittedRoutes(String meshText, Map<String, String> settingsByRoute) {
         settingsByRoute.forEach((route, settings) -> {
             String earlierSettings =
                     StringUtils.substringBetween(meshText, MeshImporter.OMISSION_PREFIX + route, ".\n");

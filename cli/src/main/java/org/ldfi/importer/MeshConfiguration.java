@@ -23,7 +23,7 @@ final class MeshConfiguration {
 
     private MeshConfiguration() {}
 
-    /** Returns the {@linkplain IstioSettings#describeUnusedRoutes unused routes}, which are among the {@code omissions} too. */
+    /** Returns the {@linkplain IstioSettings#describeCallerRoutes settings of the routes that name their caller}. */
     static Map<String, String> applyDocuments(
             Map<String, Object> mesh, List<YamlNode> documents, Collection<String> omissions) {
         Map<String, Map<String, Object>> services = getChildren(mesh, "services");
@@ -45,9 +45,7 @@ final class MeshConfiguration {
                         .ifPresent(policy -> policy.applyPolicy(step, omissions)));
             });
         });
-        Map<String, String> settingsByRoute = istio.describeUnusedRoutes();
-        settingsByRoute.forEach((route, settings) -> omissions.add(route + settings));
-        return settingsByRoute;
+        return istio.describeCallerRoutes();
     }
 
     /** Returns the sources before the sidecar, in the order in which a request passes them. */

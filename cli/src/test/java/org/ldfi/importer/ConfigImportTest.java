@@ -170,6 +170,22 @@ class ConfigImportTest {
     }
 
     @Test
+    void theCheckReportsAChangeToTheLargerOfTwoMergedRoutes() throws IOException {
+        String route = "{match: [{sourceLabels: {app: shop}, port: %d}], retries: {attempts: %d}}";
+        String config = "{kind: VirtualService, spec: {hosts: [bank], http: [" + route.formatted(1, 1) + ", "
+                + route.formatted(2, 5) + "]}}";
+        Path meshFile = Files.writeString(directory.resolve("mesh.yaml"), importConfig("istio.yaml", config));
+        Path configFile =
+                Files.writeString(directory.resolve("istio.yaml"), config.replace("attempts: 5", "attempts: 6"));
+
+        assertThat(MeshChecker.checkMesh(meshFile, List.of(writeTraces("")), List.of(configFile))
+                        .differences())
+                .singleElement()
+                .asString()
+                .contains("its route to bank", "7 attempts", "6 attempts");
+    }
+
+    @Test
     void theCheckReportsAChangedRouteOfAnUntracedFallback() throws IOException {
         String config =
                 "{kind: VirtualService, spec: {hosts: [standby], http: [{match: [{sourceLabels: {app: shop}}], retries: {attempts: 1}}]}}";
@@ -184,7 +200,7 @@ class ConfigImportTest {
         assertThat(MeshChecker.checkMesh(meshFile, traces, configFiles).differences())
                 .singleElement()
                 .asString()
-                .contains("shop: no trace uses its route to standby, which has 3 attempts", "had 2 attempts");
+                .contains("shop: no step has exactly its route to standby, which has 3 attempts", "had 2 attempts");
     }
 
     @ParameterizedTest
