@@ -1,15 +1,22 @@
 package org.ldfi;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +96,32 @@ class ArchitectureTest {
                     .resideInAnyPackage(packages.subList(index, packages.size()).toArray(String[]::new))
                     .check(MAIN_CLASSES);
         }
+    }
+
+    @Test
+    void noCycleAmongTheFilesOfRealServicesHasOverTenMembers() {
+        Map<String, Set<String>> usedFilesByFile = new HashMap<>();
+        for (JavaClass type : MAIN_CLASSES.that(resideInAPackage(SERVICES_PACKAGE + ".."))) {
+            type.getDirectDependenciesFromSelf()
+                    .forEach(dependency -> usedFilesByFile
+                            .computeIfAbsent(getFileName(type), name -> new HashSet<>())
+                            .add(getFileName(dependency.getTargetClass())));
+        }
+        // Warshall's transitive closure.
+        usedFilesByFile.forEach((middle, usedByMiddle) -> usedFilesByFile.values().stream()
+                .filter(used -> used.contains(middle))
+                .forEach(used -> used.addAll(usedByMiddle)));
+
+        assertThat(usedFilesByFile)
+                .isNotEmpty()
+                .allSatisfy((file, usedFiles) -> assertThat(usedFiles)
+                        .filteredOn(other ->
+                                usedFilesByFile.getOrDefault(other, Set.of()).contains(file))
+                        .hasSizeLessThanOrEqualTo(10));
+    }
+
+    private static String getFileName(JavaClass type) {
+        return type.getName().split("\\$", 2)[0];
     }
 
     @Test

@@ -33,6 +33,7 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.targets.services.proxy.CallNaming;
 import org.ldfi.targets.services.proxy.Protocol;
 import org.ldfi.targets.services.proxy.ProxyServer;
+import org.ldfi.targets.services.proxy.Route;
 import org.ldfi.targets.services.proxy.Run;
 import org.ldfi.targets.services.proxy.RunPlan;
 import org.ldfi.targets.services.proxy.RunRegistry;
@@ -123,8 +124,7 @@ public final class ProxyBenchmark {
 
     private static InetSocketAddress startProxy(
             ProxyServer proxies, String instance, InetSocketAddress upstream, Protocol protocol) throws IOException {
-        return proxies.startProxy(
-                ANY_PORT, new ProxyServer.Route(new FixedNaming(), instance, upstream, protocol, null));
+        return proxies.startProxy(ANY_PORT, new Route(new FixedNaming(), instance, upstream, protocol, null));
     }
 
     /** Times {@code call} as the request of a new run, so that the proxy records it and rewrites its trace headers. */

@@ -108,6 +108,7 @@ final class RunCommand extends Subcommand {
         }
         try (TargetFactory factory = submissionOptions.createLocalFactory(spec)) {
             int workerCount = submissionOptions.getWorkerCount(factory);
+            factory.deferFirstWindow();
             SubmissionOptions.Submission submission;
             TimeSource.Timer progressTimer =
                     spec instanceof TargetSpec.HttpServices ? startBaselineProgress() : () -> {};

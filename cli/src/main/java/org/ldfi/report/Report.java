@@ -123,7 +123,7 @@ public record Report(
                 .findAny()
                 .map(
                         item ->
-                                "An accepted failure can hide another defect: its fault sets got no further checks, and their supersets were not tested.");
+                                "An accepted failure can hide another defect: its fault sets got no further checks, and their supersets were not tested. It also covers equal fault sets and symptoms in other requests.");
     }
 
     /** Returns whether the campaign passes the build only because its findings are accepted. */

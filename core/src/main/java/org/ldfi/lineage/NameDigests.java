@@ -11,8 +11,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The digests that stand for credentials in some names of calls. Releases before 0.4.0 stored those names with the plain values. */
-public record NameDigests(Set<String> digests) {
+/**
+ * The digests that stand for credentials in some names of calls. Releases before 0.4.0 stored those names with the plain values.
+ *
+ * @param constantParameters the parameters that have a constant digest, where releases before 0.6.0 had that of their value
+ */
+public record NameDigests(Set<String> digests, Set<String> constantParameters) {
     public static final String PREFIX = "digest-";
 
     private static final Pattern DIGEST = Pattern.compile(PREFIX + "[0-9a-j]{10}");
@@ -26,10 +30,28 @@ public record NameDigests(Set<String> digests) {
     private static final String CONSTANT_WITH_DIGITS = PREFIX + "0000000000";
     private static final String CONSTANT_WITHOUT_DIGITS = PREFIX + "aaaaaaaaaa";
 
+    /** Captures the name and the value of a query parameter. */
+    private static final Pattern PARAMETER = Pattern.compile("([\\w-]++)=([\\w%-]++)");
+
     public static NameDigests collectDigests(Stream<String> texts) {
-        return new NameDigests(texts.flatMap(text -> DIGEST.matcher(text).results())
-                .map(MatchResult::group)
-                .collect(Collectors.toSet()));
+        String text = texts.collect(Collectors.joining(" "));
+        return new NameDigests(
+                DIGEST.matcher(text).results().map(MatchResult::group).collect(Collectors.toSet()),
+                PARAMETER
+                        .matcher(text)
+                        .results()
+                        .filter(parameter -> hasConstantDigest(parameter.group(2)))
+                        .map(parameter -> parameter.group(1))
+                        .collect(Collectors.toSet()));
+    }
+
+    public static boolean hasConstantDigest(String text) {
+        return text.contains(CONSTANT_WITH_DIGITS) || text.contains(CONSTANT_WITHOUT_DIGITS);
+    }
+
+    /** Returns the digest that says of {@code value} only whether it has a digit. */
+    public static String getConstantDigest(String value) {
+        return value.chars().anyMatch(Character::isDigit) ? CONSTANT_WITH_DIGITS : CONSTANT_WITHOUT_DIGITS;
     }
 
     /** Returns the unkeyed digest of {@code value}. */
@@ -59,19 +81,23 @@ public record NameDigests(Set<String> digests) {
         return GUESSABLE_VALUE
                 .matcher(text)
                 .replaceAll(match -> "$1"
-                        + SEGMENT.matcher(match.group(2))
-                                .replaceAll(segment -> segment.group().chars().anyMatch(Character::isDigit)
-                                        ? CONSTANT_WITH_DIGITS
-                                        : CONSTANT_WITHOUT_DIGITS));
+                        + SEGMENT.matcher(match.group(2)).replaceAll(segment -> getConstantDigest(segment.group())));
     }
 
     /** Replaces each value in {@code text} that has one of the {@link #digests} by it. A value ends a segment of a name. */
     public String replaceValues(String text) {
         boolean hasConstant = digests.contains(CONSTANT_WITH_DIGITS) || digests.contains(CONSTANT_WITHOUT_DIGITS);
-        return digests.isEmpty()
-                ? text
-                : SEGMENT.matcher(hasConstant ? hideGuessableValues(text) : text)
-                        .replaceAll(segment -> Matcher.quoteReplacement(replaceSuffix(segment.group())));
+        if (digests.isEmpty()) {
+            return text;
+        }
+        String digested = SEGMENT.matcher(hasConstant ? hideGuessableValues(text) : text)
+                .replaceAll(segment -> Matcher.quoteReplacement(replaceSuffix(segment.group())));
+        return PARAMETER
+                .matcher(digested)
+                .replaceAll(parameter ->
+                        constantParameters.contains(parameter.group(1)) && !digests.contains(parameter.group(2))
+                                ? "$1=" + getConstantDigest(parameter.group(2))
+                                : "$0");
     }
 
     private String replaceSuffix(String segment) {

@@ -1,6 +1,8 @@
 package org.ldfi.model;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The campaign for which a target runs. A <em>discovery</em> is a text that a target adds to the campaign's log, from which the
@@ -12,6 +14,14 @@ public interface CampaignContext {
     /** Returns whether this process is the campaign's coordinator and its only worker. */
     default boolean isEmbedded() {
         return false;
+    }
+
+    /**
+     * Returns what accepts the injection points that the campaign will run as single faults, so that a target may begin them early. It is empty
+     * if the campaign runs none, or if other processes run some.
+     */
+    default Optional<Predicate<Fault>> findSingleFaultFilter() {
+        return Optional.empty();
     }
 
     /** Returns the logged discoveries from {@code startIndex} on, in the order of the log. */

@@ -4,7 +4,7 @@ package org.ldfi.model;
  * A request to a real service with its response, as a report shows them. No field holds a value from the environment.
  *
  * @param attemptPath the attempt's path, as in fault ids; empty for a step of the client
- * @param caller the service that sent the request; empty for the client
+ * @param caller the service that sent the request or, for a delivery, that received it; empty for the client
  * @param method the HTTP method, or the name of a command of another protocol
  * @param target the path and query; empty if the protocol has none
  * @param requestBody for a step of the client, the start of the body; for a database command, its statement or key without values
@@ -18,4 +18,7 @@ public record Exchange(
         String target,
         String requestBody,
         String result,
-        String responseBody) {}
+        String responseBody) {
+    /** The {@code caller} that neither a trace context nor a process has identified. */
+    public static final String UNKNOWN_CALLER = "a service";
+}

@@ -37,6 +37,9 @@ public interface TargetFactory extends AutoCloseable {
     /** States that the campaign's search holds faults that an earlier process has named. */
     default void markResumed() {}
 
+    /** States that the next answer only sizes a campaign, which repeats its experiment. It may then lack the window for late work. */
+    default void deferFirstWindow() {}
+
     /** Makes the targets answer without the window for late work. No verdict may follow. */
     default void skipLateWork() {}
 

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.SpanNames;
+import org.ldfi.model.Exchange;
 import org.ldfi.model.Experiment;
 import org.ldfi.report.store.OptionalKey;
 
@@ -60,6 +61,17 @@ public record Diagnosis(
                 .map(Node::caller)
                 .filter(caller -> !caller.isEmpty())
                 .findFirst();
+    }
+
+    /** Returns the service at the caller's end of the first faulted message without a trace id, if that is known. */
+    public Optional<String> findMessageCaller() {
+        return streamNodes()
+                .filter(node -> !node.faults().isEmpty())
+                .findFirst()
+                .filter(node -> node.isMessage()
+                        && !node.caller().isEmpty()
+                        && !node.caller().equals(Exchange.UNKNOWN_CALLER))
+                .map(Node::caller);
     }
 
     /** Returns the labels of the cause's node and of its ancestors. */
@@ -139,6 +151,22 @@ public record Diagnosis(
         /** Streams this node and its descendants, parents first. */
         public Stream<Node> streamSubtree() {
             return Stream.concat(Stream.of(this), children.stream().flatMap(Node::streamSubtree));
+        }
+
+        /** Returns whether the node is a message without a trace id. Its name begins with its instance. */
+        boolean isMessage() {
+            return !instance.isEmpty() && label.startsWith(instance + ".");
+        }
+
+        /** Returns who sent the {@code request} of this call, and to whom if it is a message. timeline.js does the same. */
+        String describeRequest() {
+            if (!isMessage()) {
+                return caller + " sent " + request;
+            }
+            String service = SpanNames.getServiceName(instance);
+            return label.contains(".receive")
+                    ? service + " sent a message to " + caller
+                    : caller + " sent " + (request.matches("TCP|SEND") ? "a message" : request) + " to " + service;
         }
 
         /** Returns whether the node stands for attempts of the failing run after the first. */

@@ -51,9 +51,7 @@ public final class DiagnosisTree {
         String callee = node.instance().isEmpty() ? "" : " → " + node.instance();
         rows.add(new Row(prefix + node.label() + callee, describeNode(node, isParentInBothRuns)));
         if (!node.request().isEmpty()) {
-            rows.add(new Row(
-                    childPrefix + (node.children().isEmpty() ? "  " : "│ ") + node.caller() + " sent " + node.request(),
-                    ""));
+            rows.add(new Row(childPrefix + (node.children().isEmpty() ? "  " : "│ ") + node.describeRequest(), ""));
         }
         for (int index = 0; index < node.children().size(); index++) {
             boolean isLast = index == node.children().size() - 1;

@@ -9,6 +9,7 @@ import org.ldfi.model.Cause;
 import org.ldfi.model.ExceededMaximum;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Results;
+import org.ldfi.report.diagnosis.Diagnosis;
 
 /**
  * The place of a problem. It depends only on a finding's cause, so it is the same in every campaign.
@@ -112,6 +113,13 @@ record ProblemKey(ProblemKind kind, String service, String subject, String detai
 
     private static boolean isHang(String effect) {
         return effect.startsWith("no response within");
+    }
+
+    /** Returns the service that has sent or received the message of a failed check, which a cause does not name. */
+    Optional<String> findMessageCaller(Diagnosis diagnosis) {
+        return kind == ProblemKind.FAILED_CHECK && service.isEmpty() && subject.contains("._.")
+                ? diagnosis.findMessageCaller()
+                : Optional.empty();
     }
 
     /** A failed check is a broken invariant also beside another failure, which gives the problem its kind. */

@@ -28,7 +28,10 @@ public record ProblemLocator(TargetModel model, List<CallSite> calls) {
             case TOO_MANY_ATTEMPTS -> selectNonEmpty(listRetryingServices(diagnosis), listCallers(key.subject()));
             case SLOW_RESPONSE -> selectNonEmpty(listRetryingServices(diagnosis), entryService);
             case COUNTER_LIMIT, PROCESS_EXIT -> List.of(finding.cause().service());
-            default -> key.service().isEmpty() && finding.runsOnRealServices() ? entryService : List.of(key.service());
+            default ->
+                key.service().isEmpty() && finding.runsOnRealServices()
+                        ? key.findMessageCaller(diagnosis).map(List::of).orElse(entryService)
+                        : List.of(key.service());
         };
         return services.stream().filter(service -> !service.isEmpty()).toList();
     }

@@ -184,7 +184,11 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Diagnosis diagn
         }
         Matcher delivery = DELIVERY_NAME.matcher(key.subject());
         if (delivery.matches()) {
-            return "In the consumer of " + delivery.group(1) + ", a message can be lost or repeated (" + key.subject()
+            return "In "
+                    + key.findMessageCaller(diagnosis)
+                            .map(caller -> caller + ", ")
+                            .orElse("") + "the consumer of " + delivery.group(1)
+                    + ", a message can be lost or repeated (" + key.subject()
                     + "): keep the subscription across reconnections, acknowledge a message only after its effect, and ignore duplicates.";
         }
         boolean hasLostResponse = findings.get(0).faults().faults().stream()
@@ -289,7 +293,10 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Diagnosis diagn
 
     private String getServiceName() {
         if (key.service().isEmpty()) {
-            return isClient() ? "the client" : diagnosis.findEntryService().orElse("the entry service");
+            return key.findMessageCaller(diagnosis)
+                    .orElseGet(() -> isClient()
+                            ? "the client"
+                            : diagnosis.findEntryService().orElse("the entry service"));
         }
         return key.service();
     }

@@ -21,13 +21,21 @@ function renderTrack(node, observation, endMs) {
       endMs > 0 && createElement('span.muted', {}, timing)));
 }
 
+function describeRequest(node) {
+  const request = createElement('code', {}, node.request);
+  if (!node.label.startsWith(`${node.instance}.`)) return [`${node.caller} sent `, request];
+  const service = node.instance.replace(/\.\d+$/, '');
+  if (node.label.includes('.receive')) return [`${service} sent a message to ${node.caller}`];
+  return [`${node.caller} sent `, /^(TCP|SEND)$/.test(node.request) ? 'a message' : request, ` to ${service}`];
+}
+
 function renderSpanName(node, depth) {
   return createElement('td.span-name', {style: `--depth: ${Math.min(depth, 16)}`},
     createElement('code', {}, node.label),
     node.instance && createElement('span.muted', {}, `→ ${node.instance}`),
     node.faults.map(id => createElement('span.badge.solid.bad', {title: id}, getFaultKind(id))),
     node.origin && createElement('span.badge.solid.accent', {}, 'cause'),
-    node.request && createElement('span.sent', {}, `${node.caller} sent `, createElement('code', {}, node.request)),
+    node.request && createElement('span.sent', {}, ...describeRequest(node)),
     node.note && createElement('span.note', {}, node.note),
     node.folded_call_count > 0 && createElement('span.folded', {title: 'Calls that do not bear on the failure'},
       `+${formatCount(node.folded_call_count, 'call')}`));

@@ -315,11 +315,25 @@ class CallNamesIT extends HttpTargetTestBase {
     }
 
     @Test
+    void aShortTokenHasAConstantDigestAndItsFormerName() throws Exception {
+        services.addService("entry", "", call -> services.forwardCall(call, "a/x?token=abc"));
+        services.addService("a", "", call -> 200);
+
+        assertThat(listErrorFaults(runExperiment(createFactory())))
+                .containsExactly("error:a.post.x.token=digest-aaaaaaaaaa@1");
+        assertThat(judgeFaults(createFactory(), "error:a.post.x.token=" + NameDigests.computeDigest("abc") + "@1"))
+                .as("the name that release 0.5.0 stored")
+                .isEqualTo(Outcome.VIOLATION);
+    }
+
+    @Test
     void theVerdictNamesEachCallWhoseDigestConfirmsAGuess() throws Exception {
         services.addService("entry", "", call -> {
             services.forwardCall(call, "a/long?token=kwJxRzpQvTnYmLbGhDsW");
             services.forwardCall(call, "a/constant?cvv=123");
-            return services.forwardCall(call, "a/short?token=abc");
+            services.forwardCall(call, "a/single?token=abc");
+            services.forwardCall(call, "a/short?token=abc");
+            return services.forwardCall(call, "a/short?token=xyz");
         });
         services.addService("a", "", call -> 200);
 
@@ -328,7 +342,10 @@ class CallNamesIT extends HttpTargetTestBase {
                 .filteredOn(text -> text.contains("LDFI_DIGEST_KEY"))
                 .singleElement()
                 .asString()
-                .endsWith("results: a.post.short.token=" + NameDigests.computeDigest("abc"));
+                .contains(
+                        "a.post.short.token=" + NameDigests.computeDigest("abc"),
+                        "a.post.short.token=" + NameDigests.computeDigest("xyz"))
+                .doesNotContain("long", "constant", "single");
     }
 
     @Test

@@ -21,7 +21,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
-import org.ldfi.ExpectedFailure;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
@@ -298,11 +299,36 @@ class HttpRepeatsIT extends HttpTargetTestBase {
         assertThat(runWithUntracedCallDuringCheck("A_UPSTREAM_URL").reason()).endsWith("a.post.audit");
     }
 
-    /** The call waits for the check, so it looks like one that the check causes. */
+    /** The call waits for the check, so no run can tell it from one that the check makes. */
     @Test
-    @ExpectedFailure
-    void anUntracedCallThatWaitsForACheckThroughAProxyIsMissingEvidence() throws Exception {
-        assertThat(runWithUntracedCallDuringCheck("A_URL").reason()).endsWith("a.post.audit");
+    void anUntracedCallThatWaitsForACheckThroughAProxyIsAGap() throws Exception {
+        assertThat(listGaps(runWithUntracedCallDuringCheck("A_URL")))
+                .singleElement()
+                .asString()
+                .contains("a.post.audit");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "! mkdir $LDFI_RUN_ID || curl -s -X DELETE $A_URL/orders/$$",
+                "test -z \"$LDFI_FAULTS\" || curl -s -X POST $A_URL/query",
+                "test -z \"$LDFI_FAULTS\" || ! mkdir $LDFI_RUN_ID || curl -s $A_URL/refunds"
+            })
+    void theOwnCallsOfACheckAreNoGap(String command) throws Exception {
+        services.addService("entry", "", call -> Math.min(200, services.forwardCall(call, "a/x")));
+        services.addService("a", "", call -> 200);
+
+        assertThat(runWithCheck("curl -s $A_URL/state; " + command))
+                .returns(true, Evidence::passed)
+                .returns(List.of(), HttpRepeatsIT::listGaps);
+    }
+
+    private static List<String> listGaps(Evidence evidence) {
+        return evidence.notes().remarks().stream()
+                .filter(remark -> remark.kind() == RunNotes.Remark.Kind.GAP)
+                .map(RunNotes.Remark::text)
+                .toList();
     }
 
     /** A timer sends the call. A check that begins earlier lasts until the call has ended. */

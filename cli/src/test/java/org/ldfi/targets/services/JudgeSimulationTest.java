@@ -98,6 +98,29 @@ class JudgeSimulationTest {
         assertThat(runCampaign(spec).failuresByFault()).isNotEmpty();
     }
 
+    /** Its timeouts once made five windows void, and the confirmation repeated all passes. That took 160 windows. */
+    @Test
+    void aLateDeadlockIsConfirmedInFewWindows() throws TargetException {
+        Duration second = Duration.ofSeconds(1);
+        Duration window = Duration.ofSeconds(35);
+        SystemSpec spec = new SystemSpec(
+                1,
+                SystemSpec.Behavior.LATE_DEADLOCK,
+                true,
+                2,
+                second.multipliedBy(20),
+                window,
+                second,
+                0,
+                false,
+                false);
+
+        CampaignResult result = runCampaign(spec);
+
+        assertThat(result.failuresByFault()).hasSize(5);
+        assertThat(result.durationNanos() / window.toNanos()).isLessThan(80);
+    }
+
     @Test
     void aFlakySetNamesItsRemedy() throws TargetException {
         SystemSpec spec = SystemSpec.generateSpec(SystemSpec.Behavior.RANDOM_FAILURE.ordinal(), true);

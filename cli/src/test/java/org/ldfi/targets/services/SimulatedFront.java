@@ -34,7 +34,8 @@ final class SimulatedFront {
                 callService("cache.0", "/config", null);
             }
             if (spec.behavior() == Behavior.FALLBACK_AFTER_HEALTH_CHECKS
-                    || spec.behavior() == Behavior.RARE_FAILURE_AFTER_HEALTH_CHECKS) {
+                    || spec.behavior() == Behavior.RARE_FAILURE_AFTER_HEALTH_CHECKS
+                    || spec.behavior() == Behavior.RARE_CORRUPTION_AFTER_HEALTH_CHECKS) {
                 missedHealthCheckCount = callService("store.0", "/health", null) ? 0 : missedHealthCheckCount + 1;
             }
             runTimers();
@@ -92,6 +93,13 @@ final class SimulatedFront {
                 missedHealthCheckCount < 3
                         ? callStore(context) || callService("backup.0", "/item", context)
                         : isCorrect || ++failureCount % 5 != 0;
+            case RARE_CORRUPTION_AFTER_HEALTH_CHECKS ->
+                missedHealthCheckCount < 3
+                        ? callStore(context) || callService("backup.0", "/item", context)
+                        : isCorrect || ++failureCount % 5 != 0 || corruptedOrders.add(orderId);
+            case LATE_DEADLOCK ->
+                (callStore(context) || deferWork(() -> system.isBackupDeadlocked = !isCorrect))
+                        && (callService("backup.0", "/item", context) || !system.isBackupDeadlocked);
             case UNRENEWED_RETRY_BUDGET -> callWithRetryBudget(context);
             case LATCHED_BREAKER -> callWithFailFastBreaker(context);
         };

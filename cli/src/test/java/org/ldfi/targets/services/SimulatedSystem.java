@@ -29,11 +29,13 @@ import org.ldfi.targets.time.VirtualTime;
 /** The one copy of the system of a {@link SystemSpec}, in virtual time and without any process or socket. */
 final class SimulatedSystem implements ServiceHost, ServiceProcesses, SimulatedProxies.Servers {
     private static final String FRONT = "front.0";
+    private static final String BACKUP = "backup.0";
     private static final Duration START_TIME = Duration.ofMillis(200);
     private static final Duration CHECK_TIME = Duration.ofMillis(10);
 
     final VirtualTime time = new VirtualTime();
     final SplittableRandom random;
+    boolean isBackupDeadlocked;
 
     private final SystemSpec spec;
     private final Path scratchDirectory;
@@ -71,6 +73,9 @@ final class SimulatedSystem implements ServiceHost, ServiceProcesses, SimulatedP
         if (target.startsWith("/charge")) {
             chargeCountsByOrder.merge(orderId, 1, spec.isDefective() ? Integer::sum : Math::max);
         }
+        if (isBackupDeadlocked && instance.equals(BACKUP)) {
+            return SimulatedProxies.NO_RESPONSE;
+        }
         return instance.equals(FRONT) ? front.handleOrder(orderId, traceContext) : 200;
     }
 
@@ -105,6 +110,7 @@ final class SimulatedSystem implements ServiceHost, ServiceProcesses, SimulatedP
     }
 
     private void stopInstance(String instance) {
+        isBackupDeadlocked &= !instance.equals(BACKUP);
         if (runningInstances.remove(instance) && instance.equals(FRONT)) {
             front.isRunning = false;
         }

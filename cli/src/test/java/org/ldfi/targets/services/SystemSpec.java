@@ -45,7 +45,9 @@ record SystemSpec(
         RANDOM_FAILURE(true),
         RARE_FAILURE_AFTER_HEALTH_CHECKS(false),
         UNRENEWED_RETRY_BUDGET(false),
-        LATCHED_BREAKER(false);
+        LATCHED_BREAKER(false),
+        RARE_CORRUPTION_AFTER_HEALTH_CHECKS(false),
+        LATE_DEADLOCK(false);
 
         final boolean isStateless;
 

@@ -5,8 +5,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.ldfi.campaign.CoverageCodec;
 import org.ldfi.campaign.DiscoveryKey;
 import org.ldfi.campaign.proto.CampaignDefinition;
@@ -15,9 +17,11 @@ import org.ldfi.campaign.proto.GapMessage;
 import org.ldfi.model.CampaignContext;
 import org.ldfi.model.CoverageGap;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
 import org.ldfi.model.GapClosure;
 import org.ldfi.model.Request;
 import org.ldfi.model.ScopeLimit;
+import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 
 /** One worker's copy of a campaign's discoveries, and those of its own that it has not seen in the log yet. It is thread-safe. */
@@ -69,6 +73,16 @@ final class WorkerDiscoveries implements CampaignContext {
     @Override
     public List<Request> listRequests() {
         return SolverCodec.decodeOptions(definition.getSearchOptions()).requests();
+    }
+
+    @Override
+    public Optional<Predicate<Fault>> findSingleFaultFilter() {
+        SearchOptions options = SolverCodec.decodeOptions(definition.getSearchOptions());
+        return isEmbedded && options.maxFaults() > 0 && options.filter().given().isEmpty()
+                ? Optional.of(options.filter()
+                        .toPredicate()
+                        .and(fault -> options.maxCrashes() > 0 || !fault.kind().isCrash()))
+                : Optional.empty();
     }
 
     @Override

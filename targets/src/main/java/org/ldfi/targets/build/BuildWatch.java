@@ -84,6 +84,12 @@ public final class BuildWatch {
                 .toList();
     }
 
+    /** Returns whether the commands name a file other than code. It may be output that the target writes only some time after a request. */
+    public boolean hasNamedDataFile() {
+        return findNamedPaths().stream()
+                .anyMatch(path -> Files.isRegularFile(path) && !CodeFiles.isCode(path.toFile()));
+    }
+
     /** Call it before a process starts. Returns the generation for {@link #confirmStart}. */
     public synchronized int beginStart() {
         if (generation == 0) {

@@ -7,6 +7,7 @@ import org.ldfi.model.CoverageGap;
 public enum GapKind {
     CALL_AFTER_WINDOW,
     CALL_ALIAS,
+    CALL_DURING_CHECK,
     CHANGED_POLL,
     CHECK_AFTER_LATER_REQUESTS,
     ENDLESS_CALLS,

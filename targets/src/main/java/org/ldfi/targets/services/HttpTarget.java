@@ -31,6 +31,7 @@ final class HttpTarget implements Target {
     private final ServiceEnvironment environment;
     private final ExperimentJudge judge;
     private final AddressRouting routing;
+    final EarlyAnswers earlyAnswers;
 
     private volatile boolean skipsLateWork;
 
@@ -38,6 +39,8 @@ final class HttpTarget implements Target {
         this.environment = environment;
         this.judge = new ExperimentJudge(environment);
         this.routing = new AddressRouting(environment, judge);
+        this.earlyAnswers = new EarlyAnswers(
+                environment, (experiment, mode) -> completeEvidence(routing.judgeExperiment(experiment, mode)));
     }
 
     void skipLateWork() {
@@ -56,17 +59,21 @@ final class HttpTarget implements Target {
 
     private Evidence judgeExperiment(Experiment experiment, AnswerMode mode) throws TargetException {
         return performAction(() -> {
-            Evidence evidence = routing.judgeExperiment(experiment, mode);
+            Evidence evidence = earlyAnswers.getAnswer(experiment, mode);
             environment.recordAnswer();
             Experiment localExperiment = environment.getCache().aliases.resolveExperiment(experiment);
-            return completeEvidence(evidence, listRemarks(localExperiment::equals));
+            RunNotes notes = Objects.requireNonNull(evidence.notes());
+            List<RunNotes.Remark> remarks = Stream.concat(
+                            notes.remarks().stream(), listRemarks(localExperiment::equals).stream())
+                    .toList();
+            return copyEvidence(evidence, evidence.version(), notes.withRemarks(remarks));
         });
     }
 
     @Override
     public Evidence runExploratory(Experiment experiment) throws TargetException {
-        return performAction(() ->
-                completeEvidence(routing.performWithoutSwaps(() -> judge.exploreExperiment(experiment)), List.of()));
+        return performAction(
+                () -> completeEvidence(routing.performWithoutSwaps(() -> judge.exploreExperiment(experiment))));
     }
 
     boolean hasUnverifiedAnswers() {
@@ -75,6 +82,7 @@ final class HttpTarget implements Target {
 
     /** Returns when the answers so far are verified, or invalid. */
     void verifyAnswers() throws TargetException {
+        earlyAnswers.resetAnswers(null);
         int restartCount = environment.getRestartCount();
         while (true) {
             RunCache cache = environment.getCache();
@@ -95,13 +103,12 @@ final class HttpTarget implements Target {
                 .toList();
     }
 
-    /** Adds the build's id and {@code addedRemarks}. The id is read after each answer, which shows a deployment during it. */
-    private Evidence completeEvidence(Evidence evidence, List<RunNotes.Remark> addedRemarks)
-            throws TargetException, IOException, InterruptedException {
-        String buildId = readBuildId();
-        RunNotes notes = Objects.requireNonNull(evidence.notes());
-        List<RunNotes.Remark> remarks =
-                Stream.concat(notes.remarks().stream(), addedRemarks.stream()).toList();
+    /** Adds the build's id. It is read after each answer, which shows a deployment during it. */
+    private Evidence completeEvidence(Evidence evidence) throws TargetException, IOException, InterruptedException {
+        return copyEvidence(evidence, readBuildId(), evidence.notes());
+    }
+
+    private static Evidence copyEvidence(Evidence evidence, @Nullable String buildId, @Nullable RunNotes notes) {
         return new Evidence(
                 evidence.passed(),
                 evidence.reason(),
@@ -110,7 +117,7 @@ final class HttpTarget implements Target {
                 evidence.attributesTraced(),
                 evidence.spans(),
                 evidence.nondeterminism(),
-                notes.withRemarks(remarks));
+                notes);
     }
 
     private @Nullable String readBuildId() throws TargetException, IOException, InterruptedException {

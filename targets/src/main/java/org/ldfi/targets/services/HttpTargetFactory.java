@@ -64,6 +64,7 @@ public final class HttpTargetFactory implements TargetFactory {
     public void joinCampaign(CampaignContext campaign) {
         setSampledRequests(campaign.listRequests());
         environment.joinCampaign(campaign);
+        target.earlyAnswers.resetAnswers(campaign.findSingleFaultFilter().orElse(null));
     }
 
     @Override
@@ -76,6 +77,11 @@ public final class HttpTargetFactory implements TargetFactory {
     @Override
     public void markResumed() {
         environment.isResumed.set(true);
+    }
+
+    @Override
+    public void deferFirstWindow() {
+        target.earlyAnswers.defersWindow.set(true);
     }
 
     @Override
@@ -167,6 +173,8 @@ public final class HttpTargetFactory implements TargetFactory {
 
     @Override
     public void close() {
+        environment.pool.refuseLeases();
+        target.earlyAnswers.close();
         environment.close();
     }
 }

@@ -22,14 +22,14 @@ public final class SimulatedProxies implements Proxies {
     private final RunRegistry registry;
     private final VirtualTime time;
     private final Servers servers;
-    private final Map<String, ProxyServer.Route> routesByInstance = new HashMap<>();
+    private final Map<String, Route> routesByInstance = new HashMap<>();
     private final Set<String> untracedCallNames = new HashSet<>();
 
     /** The processes behind the proxies. */
     public interface Servers {
         boolean isListening(String instance);
 
-        /** Returns the status. {@code traceContext} is the {@code traceparent} header, or null. */
+        /** Returns the status, or {@link #NO_RESPONSE} if the caller times out. {@code traceContext} is the {@code traceparent} header, or null. */
         int handleRequest(String instance, String target, String traceContext);
     }
 
@@ -75,7 +75,7 @@ public final class SimulatedProxies implements Proxies {
         if (action.hasHandler || action == Injection.Action.ANSWER) {
             attempt.recordHandlerEnd(Integer.toString(status));
         }
-        switch (action) {
+        switch (status == NO_RESPONSE ? Injection.Action.DROP_RESPONSE : action) {
             case FORWARD, ANSWER -> attempt.recordDelivery();
             case RESET -> attempt.recordDisconnect();
             case CRASH -> attempt.run.recordCrash(attempt.position.instance());
@@ -88,7 +88,7 @@ public final class SimulatedProxies implements Proxies {
     }
 
     @Override
-    public InetSocketAddress startProxy(InetSocketAddress address, ProxyServer.Route route) {
+    public InetSocketAddress startProxy(InetSocketAddress address, Route route) {
         routesByInstance.put(route.instance(), route);
         return address;
     }

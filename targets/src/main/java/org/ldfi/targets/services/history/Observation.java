@@ -53,6 +53,11 @@ public record Observation(
                 entry, steps, newFailure, faults, firedFaults, slowPath, hasStall, untracedCalls, requestCount);
     }
 
+    /** Returns this run as one whose timeout is no sign of a busy machine. */
+    public Observation withoutSlowPath() {
+        return new Observation(entry, steps, failure, faults, firedFaults, null, hasStall, untracedCalls, requestCount);
+    }
+
     /** Returns this run with the failure and the delays of {@code laterRun}, a request without faults that followed it and failed. */
     public Observation withLaterFailure(Observation laterRun) {
         Failure later = Objects.requireNonNull(laterRun.failure);

@@ -192,16 +192,10 @@ final class ColdStartCheck {
     private boolean awaitPass(ExperimentAttempt attempt, RunResult result)
             throws TargetException, IOException, InterruptedException {
         Failure failure = result.run().failure();
-        long endNanos = environment.clock.getNanos()
-                + environment.file.timing().lateWindow().toNanos();
-        while (failure != null
-                && Results.CHECK_FAILED.equals(failure.result())
-                && !failure.isFinal()
-                && endNanos - environment.clock.getNanos() > 0) {
-            attempt.awaitTime(ExperimentAttempt.POLL_INTERVAL);
-            failure = environment.executor.checks.runCheck(result.check());
-        }
-        return failure == null;
+        return failure == null
+                || (Results.CHECK_FAILED.equals(failure.result())
+                        && !failure.isFinal()
+                        && environment.executor.checks.awaitPass(attempt, result.check(), failure) == null);
     }
 
     /** Returns the first run after a start without {@code hiddenPaths}, or null if a command of the system fails. */

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,6 @@ import org.ldfi.targets.services.history.Baseline;
 import org.ldfi.targets.services.history.HiddenStateException;
 import org.ldfi.targets.services.history.Observation;
 import org.ldfi.targets.services.naming.CallAliases;
-import org.ldfi.targets.services.naming.CallNames;
 import org.ldfi.targets.services.naming.EntryEndpoint;
 import org.ldfi.targets.services.process.ExclusiveLeaseRequiredException;
 import org.ldfi.targets.services.process.LeaseQueue.Priority;
@@ -59,6 +60,9 @@ public final class ExperimentJudge {
 
     private final ScopeLimits limits;
 
+    /** The search confirms each failure by a second experiment, which needs neither these passes nor the other windows again. */
+    private final Map<Experiment, LateAnswer> lateAnswersByExperiment = new ConcurrentHashMap<>();
+
     /** What an answer is for. */
     public enum AnswerMode {
         /** Its faults aim at calls that smaller sets have made, so the absence of one may invalidate the other answers. */
@@ -80,7 +84,14 @@ public final class ExperimentJudge {
      *
      * @param unfiredFaults the faults of a pass that have met no call
      */
-    private record Runs(Decision decision, List<Sample> samples, List<Fault> unfiredFaults) {}
+    private record Runs(Decision decision, List<Sample> samples, List<Fault> unfiredFaults) {
+        List<Observation> listObservations() {
+            return samples.stream().map(Sample::run).toList();
+        }
+    }
+
+    /** The {@code runs} of an experiment that has failed only in a window. */
+    private record LateAnswer(Runs runs, LateWorkWatch.LateFailure failure) {}
 
     public ExperimentJudge(ServiceEnvironment environment) {
         this.environment = environment;
@@ -178,14 +189,21 @@ public final class ExperimentJudge {
             return judgeBaseline(attempt, baseline, mode != AnswerMode.UNWATCHED);
         }
         reachCollector.getBaselineReach(experiment, cache, baseline);
+        LateAnswer earlier = mode == AnswerMode.UNWATCHED ? null : lateAnswersByExperiment.remove(experiment);
+        if (earlier != null
+                && earlier.failure().watch().attempt().isCurrent()
+                && environment.failures.countUnexplainedFailures(experiment) > 0) {
+            LateWorkWatch.LateFailure repeated = lateWork.repeatFailure(earlier.failure());
+            return buildAnswer(
+                    attempt, baseline, earlier.runs(), acceptLateFailure(attempt, baseline, earlier.runs(), repeated));
+        }
         Runs runs = runExperiment(
                         attempt, baseline, Collections.min(List.of(attempt.getPriority(), Priority.FIRST_RUN)))
                 .orElse(null);
         runs = runs != null
                 ? runs
                 : runExperiment(attempt, baseline, attempt.getPriority()).orElseThrow();
-        List<Observation> observations =
-                runs.samples().stream().map(Sample::run).toList();
+        List<Observation> observations = runs.listObservations();
         Decision decision = runs.decision();
         if (decision.isPass()) {
             coldStarts.verifyPass(attempt, observations);
@@ -194,7 +212,14 @@ public final class ExperimentJudge {
         if (mode == AnswerMode.UNWATCHED) {
             return buildEvidence(experiment, cache, baseline, decision.sample().run(), List.of(), RunNotes.NONE);
         }
-        decision = confirmDecision(attempt, baseline, runs, mode);
+        return buildAnswer(attempt, baseline, runs, confirmDecision(attempt, baseline, runs, mode));
+    }
+
+    /** Records {@code decision} as the answer of {@code attempt}, and returns its evidence. */
+    private Evidence buildAnswer(ExperimentAttempt attempt, Baseline baseline, Runs runs, Decision decision)
+            throws TargetException, IOException, InterruptedException {
+        Experiment experiment = attempt.experiment();
+        List<Observation> observations = runs.listObservations();
         RepeatedCallCheck.verifyCalls(attempt, baseline);
         List<CallSite> refusedCalls = decision.isPass() ? List.of() : subsets.findRefusedCalls(attempt);
         observations.forEach(environment.names::publishNames);
@@ -209,7 +234,7 @@ public final class ExperimentJudge {
             environment.settleTimes.addPass(experiment, Set.of());
             limits.addPass(experiment.faults(), observations);
             otherPoints = listOtherPoints(attempt, baseline, observations, sample.run());
-            remarks.addAll(CallNames.describeSimilarCalls(observations));
+            remarks.addAll(Remarks.listNameRemarks(observations));
         } else if (decision.isFailure()
                 && sample.phase() > 0
                 && runs.samples().stream().anyMatch(other -> other.phase() == 0 && !other.hasFailed())) {
@@ -217,7 +242,8 @@ public final class ExperimentJudge {
         }
         RunNotes notes = new RunNotes(
                 remarks, otherPoints, describeFlakiness(experiment, decision), decision.hasUnreachedFault(), List.of());
-        return buildEvidence(experiment, cache, baseline, sample.run(), refusedCalls, notes);
+        attempt.cache().addAnswer(experiment, attempt.settleVersion());
+        return buildEvidence(experiment, attempt.cache(), baseline, sample.run(), refusedCalls, notes);
     }
 
     private Evidence judgeBaseline(ExperimentAttempt attempt, Baseline baseline, boolean isWatched)
@@ -233,7 +259,7 @@ public final class ExperimentJudge {
         List<RunNotes.Remark> remarks = new ArrayList<>(
                 Remarks.listRemarks(environment.file, baseline, environment.pool.getOutsideResources()));
         remarks.addAll(Remarks.listCommandRemarks(environment));
-        remarks.addAll(CallNames.describeSimilarCalls(baseline.runs()));
+        remarks.addAll(Remarks.listNameRemarks(baseline.runs()));
         Observation run = baseline.getFirstRun();
         RunNotes notes = new RunNotes(remarks, listOtherPoints(attempt, baseline, baseline.runs(), run), null);
         return buildEvidence(attempt.experiment(), attempt.cache(), baseline, run, List.of(), notes);
@@ -288,10 +314,8 @@ public final class ExperimentJudge {
         // Late work also makes a set look flaky, when it meets the next runs.
         LateWorkWatch.LateFailure late =
                 decision.isFailure() ? null : lateWork.watchPasses(attempt, baseline, runs.samples());
-        FailedResponseWatch failureWatch = new FailedResponseWatch(environment, lateWork, attempt, baseline);
         if (late != null && late.decision().isMoreSevereThan(decision)) {
-            interference.addAnswer(attempt.cache(), attempt.experiment(), late.decision(), late.watch());
-            return failureWatch.combineFailures(late.decision(), late.watch().mode());
+            return acceptLateFailure(attempt, baseline, runs, late);
         }
         for (Fault fault : runs.unfiredFaults()) {
             if (lateWork.delayedRuns.hasMissedFault(attempt.experiment(), fault)) {
@@ -303,7 +327,19 @@ public final class ExperimentJudge {
             }
         }
         interference.addAnswer(attempt.cache(), attempt.experiment(), decision, null);
-        return failureWatch.refineDecision(decision);
+        return new FailedResponseWatch(environment, lateWork, attempt, baseline).refineDecision(decision);
+    }
+
+    /** Returns the decision of {@code late}, which follows the passes among {@code runs}, with any failure that it hides. */
+    private Decision acceptLateFailure(
+            ExperimentAttempt attempt, Baseline baseline, Runs runs, LateWorkWatch.LateFailure late)
+            throws TargetException, IOException, InterruptedException {
+        interference.addAnswer(attempt.cache(), attempt.experiment(), late.decision(), late.watch());
+        if (late.decision().isFailure()) {
+            lateAnswersByExperiment.put(attempt.experiment(), new LateAnswer(runs, late));
+        }
+        return new FailedResponseWatch(environment, lateWork, attempt, baseline)
+                .combineFailures(late.decision(), late.watch().mode());
     }
 
     /** Ends {@code attempt} if it proves to have a fault, such as {@code fault}, whose call has another name in this process. */
@@ -313,7 +349,7 @@ public final class ExperimentJudge {
         aliases.learnAlias(
                 attempt.experiment(),
                 fault,
-                Stream.concat(baseline.runs().stream(), runs.samples().stream().map(Sample::run))
+                Stream.concat(baseline.runs().stream(), runs.listObservations().stream())
                         .toList());
         attempt.checkCurrent();
         if (!aliases.resolveExperiment(attempt.experiment()).equals(attempt.experiment())) {

@@ -173,6 +173,14 @@ final class LateWorkWatch {
         return lasting == null ? late : lasting;
     }
 
+    /** Repeats only the watch of {@code earlier}. The result is flaky unless that fails again. */
+    LateFailure repeatFailure(LateFailure earlier) throws TargetException, IOException, InterruptedException {
+        Decision decision = decideWatch(earlier.watch());
+        return new LateFailure(
+                earlier.watch(),
+                decision == null ? new Decision(earlier.decision().sample(), INTERMITTENT_FAILURE) : decision);
+    }
+
     /** No delayed request has run yet, so the passes of each phase stand for it. */
     private List<QuiescenceCheck> listEarlyWatches(
             ExperimentAttempt attempt, List<QuiescenceCheck> plainWatches, boolean isFirstHolder) {
@@ -225,13 +233,10 @@ final class LateWorkWatch {
                                 .anyMatch(coverage -> !coverage.points().isEmpty()));
     }
 
-    /** Neither {@code reset} nor a check can run between requests while the faults last, so those requests must be independent. */
     private boolean canRepeatRequests(ExperimentAttempt attempt) {
         return attempt.experiment().faults().size() > 0
                 && hasOnlyInstanceFaults(attempt)
-                && environment.file.repeatCount() > 1
-                && environment.file.commands().reset() == null
-                && (environment.file.expectation().command() == null || environment.file.usesRunId());
+                && environment.file.canRepeatUnderFaults();
     }
 
     /**

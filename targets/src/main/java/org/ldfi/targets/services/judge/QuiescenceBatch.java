@@ -20,6 +20,7 @@ import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.services.checker.RepeatPolicy;
 import org.ldfi.targets.services.checker.RetryBudgets;
 import org.ldfi.targets.services.history.Failure;
+import org.ldfi.targets.services.history.FailureKind;
 import org.ldfi.targets.services.history.Observation;
 import org.ldfi.targets.services.process.ExclusiveLeaseRequiredException;
 import org.ldfi.targets.services.process.SandboxPool.Lease;
@@ -86,6 +87,11 @@ final class QuiescenceBatch {
             // The final requests may have committed what a run left. This repeat has the next of the doubling times,
             // so a check that fails it without faults keeps all its repeats in the window.
             repeatChecks(environment.file.timing().lateWindow().multipliedBy(2), true);
+        }
+        for (Member member : members) {
+            if (member.watch().attempt().defersCheck()) {
+                environment.executor.checks.openTriggeredCallGaps(member.watch().attempt(), member.check());
+            }
         }
         boolean isMasked = members.stream().anyMatch(this::mayMaskLateCall);
         members.forEach(member -> results.set(
@@ -173,7 +179,10 @@ final class QuiescenceBatch {
         Failure control = executor.executeScenario(
                         watch.createIsolatedRun(RunMode.REPEATED).removeAllFaults())
                 .findFailure();
-        if (control != null && failure.isSameAs(control)) {
+        // The reason of a check may name the run that it has lost, as a store of the latest few does.
+        if (control != null
+                && (failure.isSameAs(control)
+                        || (failure.kind() == FailureKind.CHECK && control.kind() == FailureKind.CHECK))) {
             environment.failures.addFailure(
                     watch.attempt().experiment().withoutFaults(), control, "no fault was injected");
         } else if (!watch.hasOtherCalls()
@@ -349,7 +358,7 @@ final class QuiescenceBatch {
                 Observation laterRun = sentRequests.contains(faultFree)
                         ? null
                         : member.driver()
-                                .findFailingRequest(
+                                .findLastingFailure(
                                         RunMode.JUDGED,
                                         awaitsReconnection
                                                 || environment.getProfile().hasIdleFailure());

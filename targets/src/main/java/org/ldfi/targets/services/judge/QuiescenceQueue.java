@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.services.process.LeaseQueue.Priority;
 import org.ldfi.targets.services.process.SandboxPool.LeaseKind;
 import org.ldfi.targets.services.run.ServiceEnvironment;
 
@@ -55,7 +56,11 @@ final class QuiescenceQueue {
         List<Entry> group = new ArrayList<>();
         List<QuiescenceResult> results = List.of();
         try {
-            results = environment.withLease(LeaseKind.WATCH, watch.attempt().getPriority(), lease -> {
+            // The search can use no other answer before that of its request without faults.
+            Priority priority = watch.getFaults().size() == 0
+                    ? Priority.CONTROL
+                    : watch.attempt().getPriority();
+            results = environment.withLease(LeaseKind.WATCH, priority, lease -> {
                 if (group.isEmpty()) {
                     group.addAll(takeGroup(entry, 1 + environment.pool.countAvailableCopies()));
                 }

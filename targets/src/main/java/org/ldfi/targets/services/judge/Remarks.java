@@ -16,6 +16,7 @@ import org.ldfi.targets.services.config.ServicesFile.Service;
 import org.ldfi.targets.services.history.Baseline;
 import org.ldfi.targets.services.history.Call;
 import org.ldfi.targets.services.history.Observation;
+import org.ldfi.targets.services.naming.CallNames;
 import org.ldfi.targets.services.naming.CredentialDigests;
 import org.ldfi.targets.services.run.ServiceEnvironment;
 
@@ -55,18 +56,6 @@ public final class Remarks {
             remarks.add(createRemark("outside the services file, so given no faults and not cleared by restarts: "
                     + outsideResources.stream().limit(MAX_LISTED_SERVICE_COUNT).collect(Collectors.joining(", "))));
         }
-        List<String> guessableNames = baseline.runs().stream()
-                .flatMap(Observation::streamCalls)
-                .filter(call -> CredentialDigests.confirmsGuess(
-                        call.callName(), call.request().split(" ", 2)[0]))
-                .map(Call::callName)
-                .distinct()
-                .toList();
-        if (!guessableNames.isEmpty()) {
-            remarks.add(
-                    createRemark("the digests in these names confirm a guess of a short credential; set LDFI_DIGEST_KEY"
-                            + " before you share the results: " + formatNames(guessableNames)));
-        }
         if (file.hasUnkeyedCheck() && file.copyCount() == null) {
             remarks.add(createRemark(
                     "expect.command may read the state of other runs, so they run one at a time with whole restarts;"
@@ -95,6 +84,23 @@ public final class Remarks {
                 .flatMap(Function.identity())
                 .map(Remarks::createRemark)
                 .toList();
+    }
+
+    /** Returns the remarks on the names of the calls of {@code runs}. */
+    static List<Remark> listNameRemarks(List<Observation> runs) {
+        List<Remark> remarks = new ArrayList<>(CallNames.describeSimilarCalls(runs));
+        List<String> guessableNames = runs.stream()
+                .flatMap(Observation::streamCalls)
+                .filter(CredentialDigests::confirmsGuess)
+                .map(Call::callName)
+                .distinct()
+                .toList();
+        if (!guessableNames.isEmpty()) {
+            remarks.add(
+                    createRemark("the digests in these names confirm a guess of a short credential; set LDFI_DIGEST_KEY"
+                            + " before you share the results: " + formatNames(guessableNames)));
+        }
+        return remarks;
     }
 
     /** Returns a remark for each open gap, unless a campaign has logged them. */

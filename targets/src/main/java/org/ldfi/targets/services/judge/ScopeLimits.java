@@ -46,7 +46,7 @@ final class ScopeLimits {
         if (hasProxiedCheck) {
             addLimit(
                     "calls-during-check",
-                    "late TCP commands, and late calls like its own, while expect.command runs through a proxy");
+                    "late TCP commands, late calls like its own, and the reads that it triggers, while expect.command runs through a proxy");
         }
     }
 
@@ -69,6 +69,11 @@ final class ScopeLimits {
             addLimit(
                     "rare-late-failures",
                     "rare failures in late work, and after a fault has lasted: most sets get one window for each");
+            if (DelayedRuns.hasInstanceFault(faults) && !file.canRepeatUnderFaults()) {
+                addLimit(
+                        "rare-failures-after-mark-down",
+                        "rare failures once an instance is marked down: each state got one request for that. More need 'repeats' above 1, no 'reset', and ${run_id} in a request with a check");
+            }
         }
     }
 

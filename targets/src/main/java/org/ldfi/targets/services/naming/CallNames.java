@@ -57,6 +57,7 @@ public final class CallNames {
 
     private static final String BODY_RULE = "body";
     private static final String INSTANCE_RULE = "instance";
+    private static final String CREDENTIAL_RULE = "credential";
 
     private static final int MIN_OVERLAP_COUNT = 3;
     private static final double MIN_OVERLAP_SHARE = 0.25;
@@ -81,6 +82,7 @@ public final class CallNames {
 
     private final Set<String> namesByBody = ConcurrentHashMap.newKeySet();
     private final Set<String> namesByInstance = ConcurrentHashMap.newKeySet();
+    private final Set<String> namesByCredential = ConcurrentHashMap.newKeySet();
     private final Map<String, String> fieldKeysByName = new ConcurrentHashMap<>();
     /**
      * The headers that have swapped their values between calls that did not overlap. Sequential calls may draw an API key at random, so
@@ -107,6 +109,10 @@ public final class CallNames {
 
     boolean isNamedByBody(String name) {
         return namesByBody.contains(name);
+    }
+
+    boolean isNamedByCredential(String name) {
+        return namesByCredential.contains(name);
     }
 
     boolean isNamedByInstance(String name) {
@@ -149,6 +155,7 @@ public final class CallNames {
         List<List<String>> rules = new ArrayList<>();
         namesByBody.forEach(name -> rules.add(List.of(name, BODY_RULE)));
         namesByInstance.forEach(name -> rules.add(List.of(name, INSTANCE_RULE)));
+        namesByCredential.forEach(name -> rules.add(List.of(name, CREDENTIAL_RULE)));
         fieldKeysByName.forEach((name, key) -> rules.add(List.of(name, key)));
         return rules;
     }
@@ -158,6 +165,7 @@ public final class CallNames {
         switch (rule.get(1)) {
             case BODY_RULE -> addName(namesByBody, rule.get(0));
             case INSTANCE_RULE -> addName(namesByInstance, rule.get(0));
+            case CREDENTIAL_RULE -> addName(namesByCredential, rule.get(0));
             default -> addFieldKey(rule.get(0), rule.get(1));
         }
     }
@@ -381,6 +389,9 @@ public final class CallNames {
     /** Gives different names to calls of one handler that overlap in time and differ in their body or instance. */
     public synchronized void separateRacingCalls(Call parent, boolean hasStall) {
         for (List<Call> ordered : groupByName(parent.children()).values()) {
+            if (CredentialDigests.selectsData(ordered)) {
+                addName(namesByCredential, ordered.get(0).callName());
+            }
             overlapsByPath
                     .computeIfAbsent(ordered.get(ordered.size() - 1).path(), path -> new IntSummaryStatistics())
                     .accept(0);

@@ -5,11 +5,17 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.ldfi.lineage.NameDigests;
+import org.ldfi.model.Credentials;
+import org.ldfi.targets.services.history.Call;
 import org.ldfi.targets.services.history.DigestKey;
+import org.ldfi.targets.services.history.MessageMasks;
 import org.ldfi.targets.services.history.VaryingText;
 import org.ldfi.targets.services.proxy.Secrets;
 
-/** Hides the credentials in the names of calls. Each gets a digest, since a common mask would give different calls one name. */
+/**
+ * Hides the credentials in the names of calls. Each gets a digest, since a common mask would give different calls one name. Without a key, that
+ * of a short one would confirm a guess, so it is constant unless it must tell calls apart.
+ */
 public final class CredentialDigests {
     /** What becomes one segment of a name. */
     private static final Pattern SEGMENT = Pattern.compile("[^./?&]+");
@@ -19,27 +25,63 @@ public final class CredentialDigests {
 
     private CredentialDigests() {}
 
-    /** Returns whether {@code name}, that of a call to {@code target}, confirms a guess of one of its credentials. */
-    public static boolean confirmsGuess(String name, String target) {
+    /** Returns whether the name of {@code call} has the digest of a short credential, or of a body or header that holds one. */
+    public static boolean confirmsGuess(Call call) {
+        String name = call.callName();
+        return listGuessableValues(call.request()).stream()
+                        .flatMap(value -> SEGMENT.matcher(value).results())
+                        .map(segment -> NameDigests.computeDigest(VaryingText.maskUnsafeCharacters(segment.group())))
+                        .anyMatch(name::contains)
+                || (!listGuessableValues(call.getRequestBody()).isEmpty()
+                        && name.contains(MessageMasks.computeDigest(call.getRequestBody())))
+                || (call.message() != null
+                        && call.message().headers().stream()
+                                .filter(header ->
+                                        Credentials.isCredentialName(header.getKey()) && isGuessable(header.getValue()))
+                                .anyMatch(header -> name.contains(MessageMasks.computeDigest(header.getValue()))));
+    }
+
+    /** Returns whether {@code calls}, which have one name, succeed with several values for its constant digests, as in {@code token=BTC}. */
+    static boolean selectsData(List<Call> calls) {
+        return NameDigests.hasConstantDigest(calls.get(0).callName())
+                && calls.stream()
+                                .filter(call -> call.result().startsWith("2"))
+                                .map(call -> listGuessableValues(call.request().split(" ", 2)[0]))
+                                .distinct()
+                                .count()
+                        > 1;
+    }
+
+    /** Returns the credentials in {@code text} whose digests would confirm a guess. */
+    private static List<String> listGuessableValues(String text) {
         List<String> values = new ArrayList<>();
-        Secrets.maskCredentials(target, value -> {
+        Secrets.maskCredentials(text, value -> {
             values.add(value);
             return value;
         });
-        return DigestKey.CURRENT.isEmpty()
-                && values.stream()
-                        .filter(value -> value.length() < MIN_UNGUESSABLE_LENGTH)
-                        .flatMap(value -> SEGMENT.matcher(value).results())
-                        .map(segment -> NameDigests.computeDigest(VaryingText.maskUnsafeCharacters(segment.group())))
-                        .anyMatch(name::contains);
+        return values.stream().filter(CredentialDigests::isGuessable).toList();
     }
 
-    /** Returns {@code target} with a digest for each segment of each credential, so that its name keeps its number of segments. */
+    private static boolean isGuessable(String value) {
+        return DigestKey.CURRENT.isEmpty() && value.length() < MIN_UNGUESSABLE_LENGTH;
+    }
+
     static String replaceCredentials(String target) {
+        return replaceCredentials(target, false);
+    }
+
+    /**
+     * Returns {@code target} with a digest for each segment of each credential, so that its name keeps its number of segments.
+     *
+     * @param separatesValues whether guessable values get different digests too
+     */
+    static String replaceCredentials(String target, boolean separatesValues) {
         return NameDigests.hideGuessableValues(Secrets.maskCredentials(
                 target,
                 value -> SEGMENT.matcher(VaryingText.maskText(value))
-                        .replaceAll(segment -> computeDigest(VaryingText.maskUnsafeCharacters(segment.group())))));
+                        .replaceAll(segment -> computeDigest(
+                                VaryingText.maskUnsafeCharacters(segment.group()),
+                                isGuessable(value) && !separatesValues))));
     }
 
     /** Returns whether {@code name} is {@code plainName}, which a release before 0.4.0 may have stored, with some digests. */
@@ -54,9 +96,12 @@ public final class CredentialDigests {
     }
 
     /** A saved token in a parameter that is named like a credential is replaced twice, so a digest stays as it is. */
-    private static String computeDigest(String value) {
-        return value.equals(VaryingText.MASK) || isDigest(value)
-                ? value
+    private static String computeDigest(String value, boolean isConstant) {
+        if (value.equals(VaryingText.MASK) || isDigest(value)) {
+            return value;
+        }
+        return isConstant
+                ? NameDigests.getConstantDigest(value)
                 : NameDigests.computeDigest(value, DigestKey.CURRENT::applyKey);
     }
 }

@@ -154,10 +154,15 @@ public final class ServiceNaming implements CallNaming {
     }
 
     private String formatBaseName(String method, String target) {
+        String name = formatBaseName(method, target, false);
+        return names.isNamedByCredential(name) ? formatBaseName(method, target, true) : name;
+    }
+
+    private String formatBaseName(String method, String target, boolean separatesCredentials) {
         PathGlob route = findGlob(routes, target);
         String path = route == null
                 ? VaryingText.maskText(CredentialDigests.replaceCredentials(
-                        UUID_PARAMETER.matcher(target).replaceAll("")))
+                        UUID_PARAMETER.matcher(target).replaceAll(""), separatesCredentials))
                 : route.text();
         String callName = SEPARATORS
                 .matcher(maskValuesWithSlashes(service.name() + "/" + method.toLowerCase(Locale.ROOT) + "/" + path))

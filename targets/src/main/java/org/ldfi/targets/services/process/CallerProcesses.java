@@ -66,21 +66,42 @@ final class CallerProcesses {
         }
     }
 
-    /** Returns null unless a process of the system holds the socket {@code name}. */
-    private @Nullable Boolean isOwner(String instance, String name, Map<String, LoggedProcess> processesByInstance)
-            throws IOException {
-        String label = processesByInstance.entrySet().stream()
+    /** Returns the one instance that has opened the connection of {@link #isCaller}, or an empty string if that is unknown. */
+    synchronized String findCaller(int callerPort, int proxyPort, Map<String, LoggedProcess> processesByInstance) {
+        try {
+            String name = readSocketName(callerPort, proxyPort);
+            Set<String> owners = name == null ? Set.of() : findOwners(name, findLabel(name, processesByInstance));
+            return owners.size() == 1 ? owners.iterator().next() : "";
+        } catch (IOException | UncheckedIOException e) {
+            return "";
+        }
+    }
+
+    /** Returns the label of the command whose processes hold the socket {@code name}, or null. */
+    private static @Nullable String findLabel(String name, Map<String, LoggedProcess> processesByInstance) {
+        return processesByInstance.entrySet().stream()
                 .filter(entry -> listTreeSockets(entry.getValue()).contains(name))
                 .map(Map.Entry::getKey)
                 .findFirst()
                 .orElse(null);
-        if (label != null && portsByInstance.containsKey(label)) {
-            return label.equals(instance);
-        }
-        Set<String> callers = findServers().entrySet().stream()
-                .filter(entry -> listOpenSockets(Stream.of(entry.getKey())).contains(name))
-                .flatMap(entry -> entry.getValue().stream())
-                .collect(Collectors.toSet());
+    }
+
+    /** Returns the instance with {@code label}, or else those whose server holds the socket {@code name}. */
+    private Set<String> findOwners(String name, @Nullable String label) throws IOException {
+        return label != null && portsByInstance.containsKey(label)
+                ? Set.of(label)
+                : findServers().entrySet().stream()
+                        .filter(entry ->
+                                listOpenSockets(Stream.of(entry.getKey())).contains(name))
+                        .flatMap(entry -> entry.getValue().stream())
+                        .collect(Collectors.toSet());
+    }
+
+    /** Returns null unless a process of the system holds the socket {@code name}. */
+    private @Nullable Boolean isOwner(String instance, String name, Map<String, LoggedProcess> processesByInstance)
+            throws IOException {
+        String label = findLabel(name, processesByInstance);
+        Set<String> callers = findOwners(name, label);
         if (!callers.isEmpty()) {
             return callers.contains(instance);
         }

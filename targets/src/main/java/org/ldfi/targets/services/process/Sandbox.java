@@ -19,7 +19,7 @@ import org.ldfi.targets.services.naming.CallNames;
 import org.ldfi.targets.services.naming.ServiceNaming;
 import org.ldfi.targets.services.process.Deployment.Instance;
 import org.ldfi.targets.services.proxy.Proxies;
-import org.ldfi.targets.services.proxy.ProxyServer;
+import org.ldfi.targets.services.proxy.Route;
 import org.ldfi.targets.services.proxy.RunRegistry;
 import org.ldfi.targets.services.proxy.TlsIdentity;
 import org.ldfi.targets.state.OutsideFiles;
@@ -93,7 +93,7 @@ public final class Sandbox implements AutoCloseable {
         try {
             this.deployment = reservedDeployment == null ? Deployment.create(file, ports) : reservedDeployment;
             this.processes = host.createProcesses(file, deployment, revocationFile, outsideFiles);
-            registry.setCallerLookup(processes::isCaller);
+            registry.setCallerLookup(processes);
         } catch (IOException | RuntimeException e) {
             proxies.close();
             ports.close();
@@ -342,8 +342,7 @@ public final class Sandbox implements AutoCloseable {
             try {
                 proxies.startProxy(
                         instance.address(),
-                        new ProxyServer.Route(
-                                naming, instance.name(), instance.upstream(), rules.protocol(), identity));
+                        new Route(naming, instance.name(), instance.upstream(), rules.protocol(), identity));
             } catch (IOException e) {
                 throw new InputException(
                         file.sourceName() + ": the proxy of " + instance.name() + " cannot listen on "

@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.InputException;
 import org.ldfi.targets.external.ShellCommand;
 import org.ldfi.targets.services.process.Deployment.Instance;
+import org.ldfi.targets.services.proxy.CallerLookup;
 import org.ldfi.targets.state.Overlay;
 
 /** The processes and commands of one copy of the system. Thread-safe. */
-public interface ServiceProcesses extends AutoCloseable {
+public interface ServiceProcesses extends CallerLookup, AutoCloseable {
     /** {@code exitCode} is -1 after a timeout, and {@code text} is the masked end of the output. */
     record CheckOutput(int exitCode, String text) {}
 
@@ -82,10 +83,6 @@ public interface ServiceProcesses extends AutoCloseable {
 
     /** Returns the resident memory of the processes and their children, or 0 where {@code /proc} does not tell. */
     long measureMemoryBytes();
-
-    /** Implements {@code CallerLookup} for the instances that have a {@code start} command of their own. */
-    @Nullable
-    Boolean isCaller(String instance, int callerPort, int proxyPort);
 
     /** Describes the servers and files outside this copy that its processes hold open. */
     Set<String> findOutsideResources() throws IOException;

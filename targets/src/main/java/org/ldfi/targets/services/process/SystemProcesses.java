@@ -374,6 +374,11 @@ final class SystemProcesses implements ServiceProcesses {
     }
 
     @Override
+    public String findCaller(int callerPort, int proxyPort) {
+        return callers.findCaller(callerPort, proxyPort, processesByLabel);
+    }
+
+    @Override
     public Set<String> findOutsideResources() throws IOException {
         return OutsideResources.findResources(
                 processesByLabel.values().stream()

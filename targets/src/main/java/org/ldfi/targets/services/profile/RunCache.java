@@ -27,6 +27,7 @@ public final class RunCache {
     private final Map<Experiment, BaselineSlot> baselineSlots = new ConcurrentHashMap<>();
     private final Map<Experiment, ReachedPoints> reachesByExperiment = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<Experiment, Boolean> isVerifiedByRequest = new ConcurrentHashMap<>();
+    private final Map<Experiment, Integer> settleVersionsByAnswer = new ConcurrentHashMap<>();
     private int storedPointCount;
 
     /** Holds the baseline of one seed and request. The thread that records it holds the monitor. */
@@ -112,6 +113,16 @@ public final class RunCache {
             storedPointCount -= reaches.next().points().size();
             reaches.remove();
         }
+    }
+
+    /** Records the first answer to {@code experiment}, with the version of the {@link SettleTimes} under which it ran. */
+    public void addAnswer(Experiment experiment, int settleVersion) {
+        settleVersionsByAnswer.putIfAbsent(experiment, settleVersion);
+    }
+
+    /** Returns whether no answer to {@code experiment} has run under an earlier version than {@code settleVersion}, and one has run under it. */
+    public boolean hasCurrentAnswer(Experiment experiment, int settleVersion) {
+        return settleVersionsByAnswer.getOrDefault(experiment, -1) == settleVersion;
     }
 
     /** Records that the request of {@code experiment} has made a call that may be rare, or a stray retry. */

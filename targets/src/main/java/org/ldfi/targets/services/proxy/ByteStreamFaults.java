@@ -73,10 +73,6 @@ final class ByteStreamFaults extends ConnectionFaults {
     private long lastReplyNanos;
     private final StandingConnections.Handshake handshake;
 
-    /** The latest reply to a poll. {@code run} is the run whose id it holds, or null. */
-    record Reply(
-            MessageContent content, String sample, @Nullable Run run) {}
-
     ByteStreamFaults(InstanceProxy instance, Channel caller) {
         super(instance, caller);
         instance.standingConnections.addConnection(caller, instance.registry.getExclusiveRun() == null);
@@ -223,7 +219,7 @@ final class ByteStreamFaults extends ConnectionFaults {
                             instance.route.instance(),
                             "the replies of " + instance.route.instance()
                                     + " to a pipeline could not be matched with its commands, so a fault may also have dropped earlier replies",
-                            "Add the flag k or O to quiet memcached reads, or send those commands in sequence"));
+                            "Add the flag k or O to quiet memcached commands, or send those commands in sequence"));
         }
     }
 
@@ -308,7 +304,7 @@ final class ByteStreamFaults extends ConnectionFaults {
                 hasRandomId ? command.name() : command.name() + " " + MessageContent.extractWords(command.sample());
         MessageContent content = createReplyContent(command, poll, reply);
         // A poll that keeps reporting the state that a request has left delivers it once.
-        Reply previous = instance.repliesByPoll.get(poll);
+        InstanceProxy.PollReply previous = instance.repliesByPoll.get(poll);
         boolean isRepeated = previous != null
                 && previous.content().equals(content)
                 && (!hasRunId || Objects.equals(run, previous.run()));
@@ -318,7 +314,7 @@ final class ByteStreamFaults extends ConnectionFaults {
         Attempt attempt = isRepeated ? beginChangedValues(run, content) : beginReply(run, content, hasRunId);
         boolean arrives = attempt == null || attempt.injection.equals(Injection.NONE);
         if (isPoll && arrives && !CONSUMING_COMMAND.matcher(command.name()).find()) {
-            instance.repliesByPoll.put(poll, new Reply(content, reply, hasRunId ? run : null));
+            instance.repliesByPoll.put(poll, new InstanceProxy.PollReply(content, reply, hasRunId ? run : null));
         }
         return attempt;
     }
@@ -355,8 +351,10 @@ final class ByteStreamFaults extends ConnectionFaults {
 
     private @Nullable ReplyFramer createReplyFramer() {
         return switch (framer.getDialect()) {
-            case REDIS, NOSQL -> new PushFramer(false);
-            case POSTGRES -> new PushFramer(true);
+            case REDIS, NOSQL, POSTGRES ->
+                new PushFramer(
+                        framer.getDialect() == Dialect.POSTGRES,
+                        instance.route.naming().getTraffic().hasFailedQuietWrite);
             case BINARY_MEMCACHED -> new BinaryMemcachedFramer();
             case MONGO -> new MongoReplyFramer();
             case MYSQL -> new MysqlReplyFramer(commandNames);

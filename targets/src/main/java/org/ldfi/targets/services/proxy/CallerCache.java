@@ -58,14 +58,14 @@ final class CallerCache {
                         connection.eventLoop().inEventLoop() ? executor : Runnable::run);
     }
 
-    /** Returns the first of {@code instances} that is known to have opened the connection {@code caller}, or an empty string. */
-    CompletableFuture<String> findCaller(Collection<String> instances, Channel caller) {
+    /** Returns the instance that has opened the connection {@code caller}, or an empty string. */
+    CompletableFuture<String> findCaller(Channel caller) {
         return CompletableFuture.supplyAsync(
-                () -> instances.stream()
-                        .filter(instance -> caller.isActive()
-                                && callLookup(instance, caller).orElse(false))
-                        .findFirst()
-                        .orElse(""),
+                () -> caller.isActive()
+                                && caller.remoteAddress() instanceof InetSocketAddress source
+                                && caller.localAddress() instanceof InetSocketAddress destination
+                        ? lookup.findCaller(source.getPort(), destination.getPort())
+                        : "",
                 executor);
     }
 

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
@@ -17,6 +18,9 @@ import org.ldfi.model.FaultKind;
 abstract class ConnectionFaults implements Tunnel.Filter {
     /** Ends the name of a request's message that a poll sends too, so that it shifts the number of no other. */
     private static final String POLLED_SUFFIX = ".polled";
+
+    /** Spares the lookups of connections for one command. It is shorter than the quiet time that a run awaits after a handshake. */
+    private static final long CALLER_LOOKUP_DELAY_MS = 100;
 
     final InstanceProxy instance;
     private final Channel caller;
@@ -41,11 +45,11 @@ abstract class ConnectionFaults implements Tunnel.Filter {
     private boolean isEnding;
     private @Nullable Attempt droppedAttempt;
 
-    /** The caller's instance if it has subscribed, or else an empty string. */
-    private CompletableFuture<String> subscriber = CompletableFuture.completedFuture("");
+    /** The caller's instance, or an empty string; null until its lookup has begun. */
+    private @Nullable CompletableFuture<String> callerInstance;
 
     private boolean hasSubscribed;
-    /** The run of the first subscription, whose messages race with the lookup of the {@link #subscriber}. */
+    /** The run of the first subscription, whose messages race with the lookup of the {@link #callerInstance}. */
     private @Nullable Run subscriptionRun;
 
     ConnectionFaults(InstanceProxy instance, Channel caller) {
@@ -147,17 +151,21 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         if (!hasSubscribed) {
             hasSubscribed = true;
             subscriptionRun = run;
-            List<String> candidates = instance.registry.getInstances().stream()
-                    .filter(proxy -> !proxy.isDatabase)
-                    .map(proxy -> proxy.route.instance())
-                    .toList();
-            subscriber = instance.registry.getCallerCache().findCaller(candidates, caller);
+            findCallerInstance();
+        }
+    }
+
+    private void findCallerInstance() {
+        if (callerInstance == null && caller.isActive()) {
+            callerInstance = instance.registry.getCallerCache().findCaller(caller);
         }
     }
 
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // A timer has no result.
     public final void setUpstream(Channel channel) {
         upstream = channel;
+        instance.eventLoop.schedule(this::findCallerInstance, CALLER_LOOKUP_DELAY_MS, TimeUnit.MILLISECONDS);
         instance.addConnection(this, caller.closeFuture());
     }
 
@@ -260,8 +268,9 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         if (connectedCaller != null && crashedInstances.contains(connectedCaller)) {
             naming.getTraffic().recordUnenforcedCrash(connectedCaller);
         }
-        Message command =
-                Message.ofCommand(content, isReadingCaller || run.equals(subscriptionRun) ? "" : subscriber.getNow(""));
+        String callerName = callerInstance == null ? "" : callerInstance.getNow("");
+        Message command = Message.ofCommand(
+                content, callerName, hasSubscribed && !isReadingCaller && !run.equals(subscriptionRun));
         return run.recordCommand(instance.route.instance(), naming.formatCommandName(callName, command), command);
     }
 

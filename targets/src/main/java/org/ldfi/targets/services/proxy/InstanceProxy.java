@@ -23,7 +23,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The proxy of one instance. Each connection of a caller has its own connection to the instance, which opens and closes
@@ -40,7 +42,7 @@ final class InstanceProxy {
     /** Marks a connection that a fault has reset, so that the callers on its other streams are not taken to have given up. */
     static final AttributeKey<Boolean> IS_RESET = AttributeKey.valueOf("isReset");
 
-    final ProxyServer.Route route;
+    final Route route;
     final RunRegistry registry;
     final EventLoop eventLoop;
 
@@ -58,9 +60,10 @@ final class InstanceProxy {
     /** See {@link ProxyServer#pollUntracedCalls}. */
     final Set<String> untracedCallNames = ConcurrentHashMap.newKeySet();
 
-    final Map<String, ByteStreamFaults.Reply> repliesByPoll = new HashMap<>();
+    final Map<String, PollReply> repliesByPoll = new HashMap<>();
 
     private final Listener listener;
+    private final Consumer<Channel> connector;
     private final StallMonitor stallMonitor;
     private final Set<ConnectionFaults> untracedConnections = new HashSet<>();
     private final Set<Channel> callers = new HashSet<>();
@@ -74,13 +77,20 @@ final class InstanceProxy {
     private volatile boolean isCrashed;
     private boolean isClosed;
 
+    /** The latest reply to a poll. {@code run} is the run whose id it holds, or null. */
+    record PollReply(
+            MessageContent content, String sample, @Nullable Run run) {}
+
+    /** {@code connector} relays each accepted connection once the instance is ready. */
     InstanceProxy(
-            ProxyServer.Route route,
+            Route route,
             RunRegistry registry,
             EventLoop eventLoop,
             StallMonitor stallMonitor,
-            InetSocketAddress address)
+            InetSocketAddress address,
+            BiConsumer<InstanceProxy, Channel> connector)
             throws IOException {
+        this.connector = caller -> connector.accept(this, caller);
         this.route = route;
         this.registry = registry;
         this.standingConnections = new StandingConnections(route.naming().getStandingConnectionCount());
@@ -106,7 +116,7 @@ final class InstanceProxy {
                     repliesByPoll.clear();
                     List<Channel> affected = List.copyOf(value ? parkedCallers : callers);
                     parkedCallers.clear();
-                    affected.forEach(value ? this::connectCaller : Channels::closeAbruptly);
+                    affected.forEach(value ? connector : Channels::closeAbruptly);
                 })
                 .syncUninterruptibly();
     }
@@ -247,20 +257,11 @@ final class InstanceProxy {
     private void acceptCaller(Channel caller) {
         callers.add(caller);
         caller.closeFuture().addListener(closed -> callers.remove(caller));
-        caller.pipeline().addLast(new ProtocolDetector.Buffer());
+        caller.pipeline().addLast(new PendingBytes());
         if (isReady) {
-            connectCaller(caller);
+            connector.accept(caller);
         } else {
             parkedCallers.add(caller);
-        }
-    }
-
-    private void connectCaller(Channel caller) {
-        TlsIdentity tls = route.tls();
-        if (tls != null && route.protocol() == Protocol.HTTP) {
-            new TlsBridge(this, tls, caller).startHandshakes();
-        } else {
-            connectUpstream(caller, upstream -> new ProtocolDetector(this, caller, upstream).startDetection());
         }
     }
 
@@ -275,7 +276,7 @@ final class InstanceProxy {
                         route.protocol() == Protocol.TCP
                                 ? new FixedRecvByteBufAllocator(MessageContent.REPLY_READ_LENGTH)
                                 : null)
-                .handler(new ProtocolDetector.Buffer())
+                .handler(new PendingBytes())
                 .connect(route.upstream());
         connection.addListener(result -> {
             if (!result.isSuccess()) {

@@ -142,7 +142,7 @@ final class Listener {
             ChannelFuture connection = new Bootstrap()
                     .group(eventLoop)
                     .channel(NioSocketChannel.class)
-                    .handler(new ProtocolDetector.Buffer())
+                    .handler(new PendingBytes())
                     .connect(address);
             connection.addListener(result -> {
                 connection.channel().close();

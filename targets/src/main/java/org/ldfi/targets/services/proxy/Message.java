@@ -45,29 +45,32 @@ public record Message(
     private static final String TABLE_TRAILER = "(table)";
 
     private static final String STATEMENT_TRAILER = "(statement)";
+    private static final String CALLER_TRAILER = "(caller)";
 
     static final Message OPAQUE_COMMAND = new Message("", "", 0, List.of(), ByteString.EMPTY, List.of(), false, 0);
 
     /** Returns whether this stands for bytes of TLS or of an unknown protocol. */
     public boolean isOpaque() {
-        return equals(OPAQUE_COMMAND);
+        return status == 0 && method.isEmpty() && body.isEmpty();
     }
 
     /**
      * Returns what stands for a message without a trace id. Its words are the body, and its values the headers; they tell racing ones apart.
      *
-     * @param subscriber the instance that receives the message through a subscription, or an empty string
+     * @param caller the instance that has opened the connection, or an empty string
+     * @param isPublished whether {@code caller} receives the message through a subscription
      */
-    static Message ofCommand(MessageContent content, String subscriber) {
+    static Message ofCommand(MessageContent content, String caller, boolean isPublished) {
         if (content.isOpaque()) {
-            return OPAQUE_COMMAND;
+            return new Message(
+                    "", "", 0, List.of(), ByteString.EMPTY, List.of(Map.entry(CALLER_TRAILER, caller)), false, 0);
         }
         List<String> values = content.listValues();
         List<Map.Entry<String, String>> headers = IntStream.range(0, values.size())
                 .mapToObj(index -> Map.entry("value" + index, values.get(index)))
                 .collect(Collectors.toCollection(ArrayList::new));
-        if (!subscriber.isEmpty()) {
-            headers.add(Map.entry("subscriber", subscriber));
+        if (isPublished && !caller.isEmpty()) {
+            headers.add(Map.entry("subscriber", caller));
         }
         String operand = TableNames.readOperand(content);
         return new Message(
@@ -77,6 +80,7 @@ public record Message(
                 headers,
                 ByteString.copyFromUtf8(content.text()),
                 List.of(
+                        Map.entry(CALLER_TRAILER, caller),
                         Map.entry(TABLE_TRAILER, operand),
                         Map.entry(STATEMENT_TRAILER, Statements.readStatement(content, operand))),
                 false,
@@ -96,6 +100,11 @@ public record Message(
     /** Returns the {@linkplain TableNames table} of a database command that serves {@code request}, or an empty string. */
     public String getTable(Request request) {
         return TableNames.formatTable(getTrailer(TABLE_TRAILER), request);
+    }
+
+    /** Returns the instance that has opened the connection of a message without a trace id, or an empty string if that is unknown. */
+    public String getCallerInstance() {
+        return getTrailer(CALLER_TRAILER);
     }
 
     /** Returns the {@linkplain Statements statement} of a database command, or an empty string. */

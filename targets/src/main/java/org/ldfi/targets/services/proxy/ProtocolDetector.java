@@ -1,17 +1,11 @@
 package org.ldfi.targets.services.proxy;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Tells the protocol of a pair of connections from their first bytes, and installs the handlers that relay it. */
 final class ProtocolDetector {
@@ -21,59 +15,13 @@ final class ProtocolDetector {
     private static final Pattern HTTP2_SETTINGS_START = Pattern.compile("\0..\4", Pattern.DOTALL);
 
     private static final Pattern HTTP1_REQUEST_START = Pattern.compile("[\r\n]*[A-Z]*[ A-Z-][!-~ ]*");
-    private static final int SAMPLE_LENGTH = 4;
     private static final char TLS_HANDSHAKE = 0x16;
 
     private final InstanceProxy instance;
     private final Channel caller;
     private final Channel upstream;
 
-    /** Holds the bytes of a connection until its protocol is known. Its removal passes them to the next handler. */
-    @SuppressWarnings("FutureReturnValueIgnored") // Closing has no failure to handle.
-    static final class Buffer extends ByteToMessageDecoder {
-        private Consumer<String> sampleListener = sample -> {};
-        private @Nullable Channel peer;
-
-        @Override
-        protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> output) {
-            reportSample(bytes);
-        }
-
-        @Override
-        public void channelInactive(ChannelHandlerContext context) throws Exception {
-            super.channelInactive(context);
-            if (peer != null) {
-                peer.close();
-            }
-        }
-
-        @Override
-        public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
-            super.userEventTriggered(context, event);
-            if (event instanceof ChannelInputShutdownEvent && !context.isRemoved()) {
-                context.close();
-            }
-        }
-
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            context.close();
-        }
-
-        private void reportSample(ByteBuf bytes) {
-            if (bytes.readableBytes() >= SAMPLE_LENGTH) {
-                sampleListener.accept(bytes.toString(bytes.readerIndex(), SAMPLE_LENGTH, StandardCharsets.ISO_8859_1));
-            }
-        }
-
-        private void watchBytes(Channel newPeer, Consumer<String> listener) {
-            peer = newPeer;
-            sampleListener = listener;
-            reportSample(internalBuffer());
-        }
-    }
-
-    /** Both pipelines must end with a {@link Buffer}. */
+    /** Both pipelines must end with a {@link PendingBytes}. */
     ProtocolDetector(InstanceProxy instance, Channel caller, Channel upstream) {
         this.instance = instance;
         this.caller = caller;
@@ -91,7 +39,7 @@ final class ProtocolDetector {
     }
 
     private static void watchChannel(Channel channel, Channel peer, Consumer<String> listener) {
-        Buffer buffer = channel.pipeline().get(Buffer.class);
+        PendingBytes buffer = channel.pipeline().get(PendingBytes.class);
         if (buffer != null) {
             buffer.watchBytes(peer, listener);
         }
@@ -127,18 +75,18 @@ final class ProtocolDetector {
     }
 
     private void installHandlers(Runnable installer) {
-        List<Buffer> buffers = Stream.of(upstream, caller)
-                .map(channel -> channel.pipeline().get(Buffer.class))
+        List<PendingBytes> buffers = Stream.of(upstream, caller)
+                .map(channel -> channel.pipeline().get(PendingBytes.class))
                 .filter(Objects::nonNull)
                 .toList();
-        buffers.forEach(buffer -> buffer.sampleListener = sample -> {});
+        buffers.forEach(PendingBytes::removeListener);
         if (!caller.isActive() || !upstream.isActive()) {
             Channels.closeAbruptly(caller);
             Channels.closeAbruptly(upstream);
             return;
         }
         installer.run();
-        upstream.pipeline().remove(Buffer.class);
-        caller.pipeline().remove(Buffer.class);
+        upstream.pipeline().remove(PendingBytes.class);
+        caller.pipeline().remove(PendingBytes.class);
     }
 }

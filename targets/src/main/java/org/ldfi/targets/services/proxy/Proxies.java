@@ -7,7 +7,7 @@ import java.util.Set;
 /** The proxies in front of the instances of one copy. They report each call to its {@link RunRegistry}. */
 public interface Proxies extends AutoCloseable {
     /** Starts the proxy of one instance, and returns its address. Port 0 selects a free port. */
-    InetSocketAddress startProxy(InetSocketAddress address, ProxyServer.Route route) throws IOException;
+    InetSocketAddress startProxy(InetSocketAddress address, Route route) throws IOException;
 
     /** Returns the address of a second proxy of {@code instance}, which no crash closes, for the client's own requests. */
     InetSocketAddress getClientAddress(String instance) throws IOException;

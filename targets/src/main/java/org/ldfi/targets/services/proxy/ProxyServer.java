@@ -1,5 +1,6 @@
 package org.ldfi.targets.services.proxy;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -14,7 +15,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** The proxies of all instances. They share one event loop, so the events of a run have one order. */
 public final class ProxyServer implements Proxies {
@@ -27,23 +27,6 @@ public final class ProxyServer implements Proxies {
     /** A signal closes the proxies while other threads still start services and send requests. */
     private boolean isClosed;
 
-    /**
-     * One instance, such as {@code billing.0}, and the address on which it really listens.
-     *
-     * @param tls null unless the instance serves HTTP over TLS
-     */
-    public record Route(
-            CallNaming naming,
-            String instance,
-            InetSocketAddress upstream,
-            Protocol protocol,
-            @Nullable TlsIdentity tls) {
-        /** Creates the route of an instance that serves HTTP without TLS. */
-        public Route(CallNaming naming, String instance, InetSocketAddress upstream) {
-            this(naming, instance, upstream, Protocol.HTTP, null);
-        }
-    }
-
     public ProxyServer(RunRegistry registry) {
         this.registry = registry;
         this.stallMonitor = new StallMonitor(eventLoops.next(), registry::hasRuns);
@@ -52,7 +35,7 @@ public final class ProxyServer implements Proxies {
 
     @Override
     public InetSocketAddress startProxy(InetSocketAddress address, Route route) throws IOException {
-        InstanceProxy proxy = new InstanceProxy(route, registry, eventLoops.next(), stallMonitor, address);
+        InstanceProxy proxy = createProxy(route, address);
         proxiesByInstance.put(route.instance(), proxy);
         registry.getInstances().add(proxy);
         return proxy.getAddress();
@@ -66,12 +49,8 @@ public final class ProxyServer implements Proxies {
         InstanceProxy clientProxy = clientProxiesByInstance.get(instance);
         if (clientProxy == null) {
             InstanceProxy proxy = getProxy(instance);
-            clientProxy = new InstanceProxy(
-                    proxy.route,
-                    registry,
-                    eventLoops.next(),
-                    stallMonitor,
-                    new InetSocketAddress(proxy.getAddress().getAddress(), 0));
+            clientProxy = createProxy(
+                    proxy.route, new InetSocketAddress(proxy.getAddress().getAddress(), 0));
             clientProxiesByInstance.put(instance, clientProxy);
         }
         return clientProxy.getAddress();
@@ -115,6 +94,20 @@ public final class ProxyServer implements Proxies {
     @Override
     public boolean hasDelayedEvent(Run run) {
         return run.listEventNanos().stream().anyMatch(nanos -> stallMonitor.hasStalled(nanos, nanos));
+    }
+
+    private InstanceProxy createProxy(Route route, InetSocketAddress address) throws IOException {
+        return new InstanceProxy(route, registry, eventLoops.next(), stallMonitor, address, ProxyServer::connectCaller);
+    }
+
+    private static void connectCaller(InstanceProxy instance, Channel caller) {
+        TlsIdentity tls = instance.route.tls();
+        if (tls != null && instance.route.protocol() == Protocol.HTTP) {
+            new TlsBridge(instance, tls, caller).startHandshakes();
+        } else {
+            instance.connectUpstream(
+                    caller, upstream -> new ProtocolDetector(instance, caller, upstream).startDetection());
+        }
     }
 
     private InstanceProxy getProxy(String instance) {

@@ -2,6 +2,7 @@ package org.ldfi.targets.services.proxy;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteOrder;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -35,6 +36,9 @@ final class PushFramer extends ReplyFramer {
     /** A read that is answered only on a hit. */
     private static final Pattern MEMCACHED_QUIET_READ = Pattern.compile("(?d)mg \\S+ (?:.* )?q\\s");
 
+    /** A reply that even a quiet write gets. */
+    private static final Pattern MEMCACHED_FAILURE = Pattern.compile("(?:NS|EX|NF|(?:CLIENT_|SERVER_)?ERROR)\\s");
+
     /** A meta command with its key and flags, or its reply with its flags. */
     private static final Pattern MEMCACHED_META_LINE = Pattern.compile("(?:m[gsda] (\\S+)|[A-Z]{2}) (.*)");
 
@@ -54,10 +58,17 @@ final class PushFramer extends ReplyFramer {
     /** Whether the current pipeline has a quiet read whose reply echoes neither its key nor an opaque token. */
     private boolean hasReadWithoutId;
 
+    /** The same for any quiet command. */
+    private boolean hasCommandWithoutId;
+
+    /** Whether a failure has followed such a command on any connection, so that quiet writes get replies too. */
+    private final AtomicBoolean hasFailedQuietWrite;
+
     private boolean isReplicating;
 
-    PushFramer(boolean isPostgres) {
+    PushFramer(boolean isPostgres, AtomicBoolean hasFailedQuietWrite) {
         this.isPostgres = isPostgres;
+        this.hasFailedQuietWrite = hasFailedQuietWrite;
     }
 
     @Override
@@ -75,6 +86,8 @@ final class PushFramer extends ReplyFramer {
                         readMemcachedId(message),
                         MEMCACHED_QUIET.matcher(message).lookingAt());
             }
+            hasCommandWithoutId |= MEMCACHED_QUIET.matcher(message).lookingAt()
+                    && readMemcachedId(message).isEmpty();
             hasReadWithoutId |= MEMCACHED_QUIET_READ.matcher(message).lookingAt()
                     && readMemcachedId(message).isEmpty();
             mayOmitReplies |= RESP_NO_REPLY.matcher(message).lookingAt();
@@ -89,7 +102,7 @@ final class PushFramer extends ReplyFramer {
 
     @Override
     boolean mayOmitPendingReply() {
-        return hasReadWithoutId;
+        return hasReadWithoutId || (hasCommandWithoutId && hasFailedQuietWrite.get());
     }
 
     @Override
@@ -103,7 +116,11 @@ final class PushFramer extends ReplyFramer {
                 isPostgres ? text.startsWith("Z") : push == null || (text.startsWith("*") && !hasSubscribed);
         if (endsReply) {
             pendingReplies.recordReply(readMemcachedId(text));
+            if (hasCommandWithoutId && MEMCACHED_FAILURE.matcher(text).lookingAt()) {
+                hasFailedQuietWrite.set(true);
+            }
             hasReadWithoutId &= pendingReplies.getCount() > 0;
+            hasCommandWithoutId &= pendingReplies.getCount() > 0;
         }
         return push;
     }

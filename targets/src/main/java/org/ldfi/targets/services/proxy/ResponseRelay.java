@@ -195,7 +195,7 @@ final class ResponseRelay extends ChannelInboundHandlerAdapter {
             output.discardOutput(run);
         }
         if (isEnd && isUpgrade && output.isTransparent()) {
-            Tunnel.Filter filter = WebSocketFaults.isWebSocketUpgrade(head)
+            Tunnel.Filter filter = WebSocketFramer.isUpgrade(head)
                     ? new WebSocketFaults(relay.instance, caller, attempt == null)
                     : new ByteStreamFaults(relay.instance, caller);
             replaceHandlers(() -> Tunnel.connectChannels(caller, relay.upstream, filter));

@@ -136,7 +136,7 @@ public final class RunRegistry {
                     // The first instance of an entry service still serves the client's steps.
                     .filter(route ->
                             !(route.naming().isEntry() && route.instance().endsWith(".0")))
-                    .map(ProxyServer.Route::instance)
+                    .map(Route::instance)
                     .filter(plan::isCrashed)
                     .forEach(isolation::addCrashedInstance);
             if (!isolation.listCrashedInstances().isEmpty()) {
@@ -395,7 +395,7 @@ public final class RunRegistry {
      *
      * @param body the start of the body, for a call that is named by it
      */
-    synchronized Decision decideRequest(ProxyServer.Route route, Channel caller, HttpRequest request, byte[] body) {
+    synchronized Decision decideRequest(Route route, Channel caller, HttpRequest request, byte[] body) {
         Supplier<String> callName = () -> route.naming().formatCallName(request, body);
         List<TraceContext> contexts = TraceContext.parseAll(request.headers());
         for (TraceContext context : contexts) {
@@ -429,7 +429,7 @@ public final class RunRegistry {
         String standingName =
                 traffic.hasStandingCalls() ? standingCalls.findStandingName(callName.get(), traffic) : null;
         boolean isStanding = standingName != null;
-        boolean isWebSocket = WebSocketFaults.isWebSocketUpgrade(request);
+        boolean isWebSocket = WebSocketFramer.isUpgrade(request);
         for (TraceContext context : (isStanding || isWebSocket) ? List.<TraceContext>of() : contexts) {
             RemovedRun run = removedRuns.get(context.getKey());
             if (run != null) {
@@ -489,8 +489,7 @@ public final class RunRegistry {
     }
 
     /** Makes {@code request}, which has the id of {@code run} and the trace context of an earlier one, an attempt of {@code run}. */
-    private Decision decideStaleRequest(
-            ProxyServer.Route route, Channel caller, HttpRequest request, String callName, Run run) {
+    private Decision decideStaleRequest(Route route, Channel caller, HttpRequest request, String callName, Run run) {
         if (hasCrashedProcess(route, run, caller)) {
             return Decision.REJECT;
         }
@@ -507,11 +506,7 @@ public final class RunRegistry {
 
     /** The trace context points to a crashed instance also if a healthy consumer has got it with a job. */
     private boolean isFromCrashedInstance(
-            ProxyServer.Route route,
-            Set<String> crashedInstances,
-            boolean hasCrashedParent,
-            TraceContext context,
-            Channel caller) {
+            Route route, Set<String> crashedInstances, boolean hasCrashedParent, TraceContext context, Channel caller) {
         if (!hasCrashedParent && !hasTag(context, crashedInstances)) {
             return false;
         }
@@ -533,12 +528,12 @@ public final class RunRegistry {
     }
 
     /** Decides about a call whose trace context says nothing about its caller. */
-    private boolean hasCrashedProcess(ProxyServer.Route route, Run run, Channel caller) {
+    private boolean hasCrashedProcess(Route route, Run run, Channel caller) {
         return isAnyCaller(run.listCrashedInstances(), caller, unknown -> recordUnknownSender(route, caller, unknown));
     }
 
     /** The crash of a callee closes its connections. Their callers can then no longer be looked up, and their requests have no effect. */
-    private void recordUnknownSender(ProxyServer.Route route, Channel caller, String crashedInstance) {
+    private void recordUnknownSender(Route route, Channel caller, String crashedInstance) {
         if (caller.isActive()
                 || instances.stream().noneMatch(proxy -> proxy.isCrashed() && proxy.route.equals(route))) {
             route.naming().getTraffic().recordUnknownSender(crashedInstance);

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -45,6 +46,9 @@ public final class TrafficProfile {
 
     /** The replies to polls whose values change without any request, as a time does. */
     final Set<String> changingReplyTexts = ConcurrentHashMap.newKeySet();
+
+    /** Whether a quiet memcached write without an id may have got an error reply. */
+    final AtomicBoolean hasFailedQuietWrite = new AtomicBoolean();
 
     final RandomIds randomIds = new RandomIds();
     final BackgroundBodies bodies = new BackgroundBodies(randomIds);

@@ -2,9 +2,6 @@ package org.ldfi.targets.services.proxy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpMessage;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.InjectionPoints;
@@ -31,10 +28,6 @@ final class WebSocketFaults extends ConnectionFaults {
         if (isStanding && System.nanoTime() - startNanos < MAX_HANDSHAKE_NANOS) {
             instance.standingConnections.recordHandshake();
         }
-    }
-
-    static boolean isWebSocketUpgrade(HttpMessage head) {
-        return head.headers().containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true);
     }
 
     @Override

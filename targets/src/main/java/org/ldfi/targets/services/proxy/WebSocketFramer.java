@@ -3,6 +3,9 @@ package org.ldfi.targets.services.proxy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMessage;
 import java.nio.ByteOrder;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
@@ -104,5 +107,9 @@ final class WebSocketFramer extends MessageFramer {
 
     private boolean isMasked() {
         return (header.charAt(1) & MASKED_BIT) != 0;
+    }
+
+    static boolean isUpgrade(HttpMessage head) {
+        return head.headers().containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true);
     }
 }

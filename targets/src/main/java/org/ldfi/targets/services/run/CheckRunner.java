@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
@@ -32,6 +33,9 @@ import org.ldfi.targets.services.run.StepClient.Response;
 public final class CheckRunner {
     private static final String REPAIR_TEST_NAME = "repeats of the check during late_window_ms";
 
+    private static final Pattern READING_CALL = Pattern.compile("[^.]+\\.(?:get|head|options)(?:\\..*)?");
+    private static final Pattern SEGMENT_WITH_DIGIT = Pattern.compile("[^.=]*[0-9][^.]*");
+
     private final OutcomeCheck outcomeCheck;
     private final Supplier<SystemProfile> profileSupplier;
 
@@ -43,6 +47,9 @@ public final class CheckRunner {
 
     /** The pending gaps of the checks that have failed for a whole window. The attempts of this process judge those failures. */
     private final Set<UUID> judgedGapIds = ConcurrentHashMap.newKeySet();
+
+    /** The calls, without their numbers, that have come during the checks of runs without faults. */
+    private final Set<String> faultFreeCalls = ConcurrentHashMap.newKeySet();
 
     private volatile boolean usesTcpProxy;
 
@@ -175,9 +182,34 @@ public final class CheckRunner {
         } finally {
             if (pausesIdleWatch) {
                 check.sandbox().endRun();
-                check.callNamesByExecution().add(check.sandbox().getProxies().pollUntracedCalls());
+                Set<String> callNames = check.sandbox().getProxies().pollUntracedCalls();
+                check.callNamesByExecution().add(callNames);
+                if (check.experiment().faults().size() == 0) {
+                    callNames.stream().map(CheckRunner::removeNumbers).forEach(faultFreeCalls::add);
+                }
             }
         }
+    }
+
+    private static String removeNumbers(String callName) {
+        return SEGMENT_WITH_DIGIT.matcher(callName).replaceAll("");
+    }
+
+    /**
+     * Opens a gap for each write that has come during only some executions of {@code check}, and in no check of a run without faults. The
+     * window has passed without it, so it is either the check's own call, or work of the request that waited for the check.
+     */
+    public void openTriggeredCallGaps(ExperimentAttempt attempt, Check check) throws IOException, InterruptedException {
+        if (check.callNamesByExecution().size() == 1) {
+            runCheck(check);
+        }
+        attempt.environment().untraced.removeBackgroundCalls(check.listUnattributedCalls()).stream()
+                .filter(name -> !READING_CALL.matcher(name).matches() && !faultFreeCalls.contains(removeNumbers(name)))
+                .forEach(name -> attempt.openGap(GapKind.CALL_DURING_CHECK.createGap(
+                        name,
+                        "after runs of [" + attempt.experiment().faults() + "], the call " + name
+                                + " came without trace context while expect.command ran, and got no faults",
+                        "Pass the trace context on to it or, if the check makes it, send it to NAME_UPSTREAM_URL")));
     }
 
     /**
@@ -205,6 +237,20 @@ public final class CheckRunner {
                     .closeByTest(opened -> gapIds.contains(opened.id()), ExperimentAttempt.REPEAT_TEST_NAME);
             throw e;
         }
+    }
+
+    /** Repeats {@code check} while it has a {@code failure}, for at most the window. Returns its last failure, or null. It logs nothing. */
+    public @Nullable Failure awaitPass(ExperimentAttempt attempt, Check check, @Nullable Failure failure)
+            throws TargetException, IOException, InterruptedException {
+        ActiveClock clock = attempt.environment().clock;
+        long endNanos = clock.getNanos()
+                + attempt.environment().file.timing().lateWindow().toNanos();
+        Failure lastFailure = failure;
+        while (lastFailure != null && endNanos - clock.getNanos() > 0) {
+            attempt.awaitTime(ExperimentAttempt.POLL_INTERVAL);
+            lastFailure = runCheck(check);
+        }
+        return lastFailure;
     }
 
     /** Adds the ids of the pending gaps that it opens to {@code gapIds}. They keep a stop of this process from losing the failure. */

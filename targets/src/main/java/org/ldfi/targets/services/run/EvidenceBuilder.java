@@ -126,8 +126,11 @@ public final class EvidenceBuilder {
         String target = call.request().substring(0, call.request().indexOf(' '));
         String[] segments = call.callName().split("\\.", -1);
         String method = segments[target.isEmpty() ? segments.length - 1 : 1].toUpperCase(Locale.ROOT);
-        String caller = call.callerInstance() == null ? "a service" : Call.getService(call.callerInstance());
-        String statement = call.message() == null ? "" : call.message().getStatement();
+        Message message = call.message();
+        String instance =
+                Objects.requireNonNullElse(call.callerInstance(), message == null ? "" : message.getCallerInstance());
+        String caller = instance.isEmpty() ? Exchange.UNKNOWN_CALLER : Call.getService(instance);
+        String statement = message == null ? "" : message.getStatement();
         return new Exchange(call.path(), caller, method, Secrets.maskCredentials(target), statement, call.result(), "");
     }
 

@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,11 +54,6 @@ public final class RunExecutor {
 
     private static final int MAX_LISTED_CALL_COUNT = 5;
 
-    /** A caller that closes a dropped call at all does so at once after its timeout. */
-    private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(200);
-
-    private static final Pattern ATTEMPT_NUMBER = Pattern.compile("@[0-9]+");
-
     public final CheckRunner checks;
     public final CrashRecovery crashRecovery = new CrashRecovery();
 
@@ -69,12 +63,10 @@ public final class RunExecutor {
     private final Set<Sandbox> copiesWithFailureAfterPause = ConcurrentHashMap.newKeySet();
     private final SettleTimes settleTimes;
     private final OutcomeCheck check;
+    private final RunSettler settler;
     private final UntracedCalls untraced;
     private final BackgroundCommands backgroundCommands;
-
     private final Set<String> httpServices = ConcurrentHashMap.newKeySet();
-    /** The calls, without attempt numbers, whose callers have left a dropped attempt open for a whole window. */
-    private final Set<String> unclosedCalls = ConcurrentHashMap.newKeySet();
 
     /** The statuses that steps have had without faults, each as a list of the experiment, the step's number and the status. */
     private final Set<List<Object>> faultFreeStatuses = ConcurrentHashMap.newKeySet();
@@ -105,6 +97,7 @@ public final class RunExecutor {
         this.client = host.getClient();
         this.time = host.getTime();
         this.settleTimes = settleTimes;
+        this.settler = new RunSettler(file, time);
         this.check = new OutcomeCheck(file.expectation(), file.steps().get(0).timeout());
         this.checks = new CheckRunner(check, profileSupplier);
     }
@@ -124,6 +117,7 @@ public final class RunExecutor {
         Experiment experiment = attempt.experiment().withFaults(faults);
         Run run = null;
         Transcript transcript;
+        List<Transcript> repeats = List.of();
         Failure failure;
         Check runCheck;
         Failure checkFailure = null;
@@ -145,7 +139,8 @@ public final class RunExecutor {
                     sandbox.markUnhealthy();
                 }
                 if (mode.repeatsRequest()) {
-                    transcript = repeatSteps(attempt, sandbox, experiment, transcript);
+                    repeats = repeatSteps(attempt, sandbox, experiment, transcript);
+                    transcript = repeats.get(repeats.size() - 1);
                 } else if (mode == RunMode.HELD && transcript.failure() == null) {
                     holdFaults(attempt, sandbox, run, transcript.record());
                 }
@@ -163,13 +158,7 @@ public final class RunExecutor {
                 }
             }
             sandbox.getTimes().addRun(transcript.durationNanos());
-            checkProtocols(sandbox, transcript.record());
-            transcript.record().checkLimits();
-            failure = findFailure(lease, transcript, run.getRecord().getUntracedCalls());
-            String staleCall = settleTimes.pollStaleCall(registry);
-            if (failure == null && staleCall != null && faults.size() > 0) {
-                failure = describeStaleCall(lease, staleCall);
-            }
+            failure = inspectRun(lease, run, transcript, faults);
             // A check may allow a status only under certain faults.
             runCheck = new Check(
                     sandbox,
@@ -195,7 +184,10 @@ public final class RunExecutor {
                 registry.removeRun(run);
             }
         }
-        if (failure != null) {
+        RunResult violation = failure == null ? checkRepeats(attempt, runCheck, repeats) : null;
+        if (violation != null) {
+            return violation;
+        } else if (failure != null) {
             failure = failure.withCheck(checkFailure);
         } else if (checkFailure != null) {
             failure = mode == RunMode.PROBING || mode == RunMode.EXPLORATORY
@@ -212,6 +204,18 @@ public final class RunExecutor {
                 Objects.equals(failure, transcript.failure()));
     }
 
+    /** Returns how the ended {@code run} fails before its check, or null. */
+    private @Nullable Failure inspectRun(Lease lease, Run run, Transcript transcript, FaultSet faults)
+            throws ExclusiveLeaseRequiredException, IOException, InterruptedException {
+        checkProtocols(lease.sandbox(), transcript.record());
+        transcript.record().checkLimits();
+        Failure failure = findFailure(lease, transcript, run.getRecord().getUntracedCalls());
+        String staleCall = settleTimes.pollStaleCall(lease.sandbox().getRegistry());
+        return failure == null && staleCall != null && faults.size() > 0
+                ? describeStaleCall(lease, staleCall)
+                : failure;
+    }
+
     /** Returns the failure of a run during which {@code callName} arrived with the trace context of an earlier request. */
     private static Failure describeStaleCall(Lease lease, String callName) throws ExclusiveLeaseRequiredException {
         if (!lease.isExclusive()) {
@@ -221,27 +225,49 @@ public final class RunExecutor {
                 List.of(callName), " (it had that of an earlier request)", "pass each request's own trace context on");
     }
 
-    /** Repeats the request of {@code first} while the faults of its run last. Returns the first transcript with a failure, or the last. */
-    private Transcript repeatSteps(ExperimentAttempt attempt, Sandbox sandbox, Experiment experiment, Transcript first)
+    /** Repeats the request of {@code first} while the faults of its run last. Returns the transcripts up to the first with a failure. */
+    private List<Transcript> repeatSteps(
+            ExperimentAttempt attempt, Sandbox sandbox, Experiment experiment, Transcript first)
             throws TargetException, IOException, InterruptedException {
 
         ActiveClock clock = attempt.environment().clock;
         long endNanos = clock.getNanos() + RepeatPolicy.TIME_LIMIT.toNanos();
-        Transcript transcript = first;
+        List<Transcript> transcripts = new ArrayList<>(List.of(first));
         for (int count = 1;
                 count < RepeatPolicy.DETECTION_PASS_COUNT
-                        && transcript.failure() == null
+                        && transcripts.get(count - 1).failure() == null
                         && endNanos - clock.getNanos() > 0;
                 count++) {
             attempt.checkCurrent();
             Run repeat = sandbox.getRegistry().beginRun(new RunPlan(experiment.faults(), false));
             try {
-                transcript = sendSteps(sandbox, experiment, repeat, RunMode.REPEATED, clock, count + 1);
+                transcripts.add(sendSteps(sandbox, experiment, repeat, RunMode.REPEATED, clock, count + 1));
             } finally {
                 sandbox.getRegistry().removeRun(repeat);
             }
         }
-        return transcript;
+        return transcripts;
+    }
+
+    /** Returns the first of {@code repeats} whose check fails, or null. The checks follow all requests, since they may need a crashed instance. */
+    private @Nullable RunResult checkRepeats(ExperimentAttempt attempt, Check lastCheck, List<Transcript> repeats)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        SystemProfile profile = attempt.environment().getProfile();
+        Experiment experiment = lastCheck.experiment();
+        boolean checksOnlyLast = profile.hasLatestOnlyCheck(experiment)
+                || profile.mayHaveExpiredCheck(
+                        experiment, file.timing().lateWindow().plus(RepeatPolicy.TIME_LIMIT));
+        for (Transcript repeat :
+                repeats.subList(checksOnlyLast ? Math.max(0, repeats.size() - 1) : 0, repeats.size())) {
+            Check repeatCheck =
+                    new Check(lastCheck.sandbox(), experiment, repeat.runId(), repeat.getLastResponse(), false);
+            Failure failure = checks.awaitPass(attempt, repeatCheck, checks.runCheck(repeatCheck));
+            if (failure != null) {
+                crashRecovery.requireRestarts(lastCheck.sandbox(), failure);
+                return new RunResult(createObservation(repeat, experiment.faults(), failure), repeatCheck, false);
+            }
+        }
+        return null;
     }
 
     private static boolean hasFirstCheck(ExperimentAttempt attempt, FaultSet faults, RunMode mode) {
@@ -409,11 +435,11 @@ public final class RunExecutor {
                 ? settleTimes.getSettleTime(experiment)
                 : file.timing().settleTime();
         Duration workTimeout = timeout.minusNanos(durationNanos).plus(settleTime.multipliedBy(4));
-        boolean isSettled = awaitWork(run, settleTime, workTimeout, failure == null);
+        boolean isSettled = settler.awaitWork(run, settleTime, workTimeout, failure == null);
         if (clock.getPausedNanos() > pausedNanos) {
             // The settle time may have passed in the pause, while a call waited in a proxy's socket.
             time.sleep(settleTime);
-            isSettled = awaitWork(run, settleTime, workTimeout, failure == null);
+            isSettled = settler.awaitWork(run, settleTime, workTimeout, failure == null);
         }
         if (awaitsLateWork && mode != RunMode.EXPLORATORY && mode != RunMode.HELD && !mode.repeatsRequest()) {
             settleTimes.addRun(run.getId(), new SettleTimes.EndedRun(experiment, settleTime, isSettled, pausedNanos));
@@ -450,44 +476,6 @@ public final class RunExecutor {
     public boolean followsPause(Sandbox sandbox, ActiveClock clock) {
         return clock.hasPausedWithin(Collections.min(
                 List.of(sandbox.getAge(), file.timing().lateWindow().multipliedBy(2))));
-    }
-
-    /**
-     * Waits until {@code run} has been idle for {@code settleTime}. Some callers give up on a dropped call without closing it, as
-     * clients with one shared connection do. Others are still waiting, and will retry. Only a wait for the whole window tells
-     * them apart, so each call gets that wait once. Returns false if the run was still making calls at its {@code timeout}.
-     */
-    private boolean awaitWork(Run run, Duration settleTime, Duration timeout, boolean hasPassed)
-            throws InterruptedException {
-        long startNanos = time.getNanos();
-        Set<String> firstWaitingPaths = null;
-        while (!run.awaitIdle(settleTime, CLOSE_TIMEOUT)) {
-            RunRecord record = run.getRecord();
-            firstWaitingPaths = firstWaitingPaths == null ? record.getWaitingPaths() : firstWaitingPaths;
-            List<String> waitingCalls = record.getWaitingPaths().stream()
-                    .map(path -> ATTEMPT_NUMBER.matcher(path).replaceAll(""))
-                    .toList();
-            Duration elapsed = time.measureTimeSince(startNanos);
-            boolean awaitsOnlyCallers = record.getUnfinishedPath() == null
-                    && !waitingCalls.isEmpty()
-                    && run.getIdleTime().compareTo(settleTime) >= 0;
-            if (awaitsOnlyCallers
-                    && (unclosedCalls.containsAll(waitingCalls)
-                            || (!hasPassed && file.expectation().command() == null))) {
-                return true;
-            }
-            boolean awaitsWindow = hasPassed
-                    && !waitingCalls.isEmpty()
-                    && elapsed.compareTo(file.timing().lateWindow()) < 0;
-            if (elapsed.compareTo(timeout) >= 0 && !awaitsWindow) {
-                // Other messages, such as a heartbeat, may have come meanwhile.
-                if (awaitsOnlyCallers && hasPassed && firstWaitingPaths.equals(record.getWaitingPaths())) {
-                    unclosedCalls.addAll(waitingCalls);
-                }
-                return run.getIdleTime().compareTo(settleTime) >= 0;
-            }
-        }
-        return true;
     }
 
     /**

@@ -10,7 +10,7 @@ public enum RunMode {
 
     /** As {@link #JUDGED}, but its faults begin one window before its request, so that health checks notice them. */
     DELAYED,
-    /** As {@link #DELAYED}, but its request is repeated while the faults last. It stands for the first response that fails, and has no check. */
+    /** As {@link #DELAYED}, but its request is repeated while the faults last. It stands for the first request whose response or check fails. */
     REPEATED,
 
     /** As {@link #REPEATED}, but its faults begin with its first request. Its caller must end its late work by a restart. */

@@ -13,6 +13,7 @@ import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.services.checker.RepeatPolicy;
+import org.ldfi.targets.services.checker.RunClassifier;
 import org.ldfi.targets.services.config.ServicesFile;
 import org.ldfi.targets.services.config.ServicesFile.Service;
 import org.ldfi.targets.services.history.Baseline;
@@ -39,6 +40,9 @@ import org.ldfi.targets.services.run.ServiceEnvironment;
 public final class SandboxDriver {
     /** How long requests may fail after a fault that closed connections. Common clients reconnect within 2 s. */
     private static final Duration RECONNECTION_TIME = Duration.ofSeconds(3);
+
+    /** A busy machine may delay each request for a while, but rarely one call alone for this long. */
+    private static final Duration MIN_LASTING_TIMEOUT_TIME = Duration.ofSeconds(10);
 
     private final ServiceEnvironment environment;
     private final ExperimentAttempt attempt;
@@ -361,6 +365,32 @@ public final class SandboxDriver {
             attempt.awaitTime(ExperimentAttempt.POLL_INTERVAL);
         }
         return null;
+    }
+
+    /**
+     * As {@link #findFailingRequest}, after a window. A failure with a timeout is void, since a busy machine may have caused it, and another
+     * window would have to follow. So its request is repeated, and if it keeps failing in that way, the timeout counts as a part of the failure.
+     */
+    public @Nullable Observation findLastingFailure(RunMode mode, boolean awaitsReconnection)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        Observation firstRun = findFailingRequest(mode, awaitsReconnection);
+        if (firstRun == null) {
+            return null;
+        }
+        long endNanos = environment.clock.getNanos() + MIN_LASTING_TIMEOUT_TIME.toNanos();
+        Observation run = firstRun;
+        for (int runCount = 1;
+                run.slowPath() != null
+                        && run.isLike(firstRun)
+                        && !run.hasHung()
+                        && lease.sandbox().isHealthy();
+                runCount++) {
+            if (runCount >= RunClassifier.DELAYED_RUN_COUNT && environment.clock.getNanos() - endNanos > 0) {
+                return run.withoutSlowPath();
+            }
+            run = executeRun(FaultSet.EMPTY, mode);
+        }
+        return firstRun;
     }
 
     /** A caller that is reconnecting reports an error. A failure under a status of 2xx, or one of the baseline, is a wrong answer. */

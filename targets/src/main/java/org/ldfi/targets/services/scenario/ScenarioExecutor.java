@@ -95,7 +95,7 @@ public final class ScenarioExecutor {
             return addEvent(
                     EventKind.LATER_REQUEST,
                     driver.getRequestCount(),
-                    driver.findFailingRequest(send.mode(), awaitsReconnection(send.mode())));
+                    driver.findLastingFailure(send.mode(), awaitsReconnection(send.mode())));
         } else if (step instanceof Step.SendOthers send) {
             return sendOtherRequests(send.mode());
         } else if (step instanceof Step.AwaitRecovery recovery) {

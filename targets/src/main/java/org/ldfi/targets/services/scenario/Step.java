@@ -40,7 +40,7 @@ public sealed interface Step {
         }
     }
 
-    /** Sends the request without faults, once for each position of the balancers. */
+    /** Sends the request without faults after a window, once for each position of the balancers. */
     record SendLater(RunMode mode) implements Step {}
 
     /** Sends the campaign's other requests without faults, if a restart clears anything that runs may leave. */

@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.lineage.NameDigests;
 import org.ldfi.targets.services.history.DigestKey;
 
@@ -36,10 +35,19 @@ class CredentialDigestsTest {
     }
 
     @Test
-    @ExpectedFailure
     void theNameOfACallDoesNotConfirmAGuessOfAShortTokenWithoutAKey() {
         assertThat(CredentialDigests.replaceCredentials("/pay?token=abc"))
                 .doesNotContain(NameDigests.computeDigest("abc"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"123", "abc"})
+    void theNamesOfEarlierReleasesMatchThatOfAShortToken(String value) {
+        String name = CredentialDigests.replaceCredentials("a.get.token=" + value);
+
+        assertThat(List.of(value, NameDigests.computeDigest(value)))
+                .allMatch(earlierValue -> CredentialDigests.matchesPlainName(name, "a.get.token=" + earlierValue))
+                .noneMatch(earlierValue -> CredentialDigests.matchesPlainName(name, "a.get.page=" + earlierValue));
     }
 
     @Test

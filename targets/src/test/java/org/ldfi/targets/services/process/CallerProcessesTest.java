@@ -45,6 +45,9 @@ class CallerProcessesTest {
                     .isNull();
             assertThat(shared.isCaller("orders.0", caller.getLocalPort(), port, Map.of()))
                     .isNull();
+            assertThat(separate.findCaller(caller.getLocalPort(), port, Map.of()))
+                    .isEqualTo("orders.0");
+            assertThat(shared.findCaller(caller.getLocalPort(), port, Map.of())).isEmpty();
         }
     }
 }

@@ -174,6 +174,18 @@ class PipelineFaultsTest {
         assertAttributionGap(hasGap);
     }
 
+    @ParameterizedTest
+    @CsvSource({"SERVER_ERROR out of memory, true", "MN, false"})
+    void faultAfterAQuietMemcachedWriteIsAGapIfSuchAWriteHasFailed(String reply, boolean hasGap) throws IOException {
+        passText(caller, handler, "md a q\r\nmn\r\n");
+        passText(handler, caller, reply + "\r\n");
+
+        assertEarlierRepliesArrive(
+                "reset:db.0.tcp.incr@1", List.of("md a q\r\n", "incr n 1\r\n"), List.of("", "1\r\n"));
+
+        assertAttributionGap(hasGap);
+    }
+
     @Test
     void quietMemcachedReadOfAnEarlierPipelineIsNoGap() throws IOException {
         fixture.beginRun("reset:db.0.tcp.incr@1");

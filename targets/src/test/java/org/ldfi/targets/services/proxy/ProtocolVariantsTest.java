@@ -13,6 +13,7 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.ldfi.model.Request;
 
@@ -56,7 +57,7 @@ class ProtocolVariantsTest {
 
     @Test
     void respAttributeIsNoReply() {
-        PushFramer framer = new PushFramer(false);
+        PushFramer framer = new PushFramer(false, new AtomicBoolean());
         framer.recordCallerMessage(formatResp("GET", "a"));
         framer.recordCallerMessage(formatResp("GET", "b"));
         String attribute = "|1\r\n+ttl\r\n:5\r\n";
@@ -129,8 +130,9 @@ class ProtocolVariantsTest {
             CommandNames.Command command = names.readCommand(framer.getDialect(), framer.takeSample());
             if (command != null) {
                 MessageContent content = MessageContent.ofValues("db.0.tcp." + command.name(), command.sample());
-                commands.add(
-                        (command.name() + " " + Message.ofCommand(content, "").getTable(Request.EMPTY)).strip());
+                commands.add((command.name() + " "
+                                + Message.ofCommand(content, "", false).getTable(Request.EMPTY))
+                        .strip());
             }
         }
         return commands;

@@ -76,7 +76,7 @@ final class ProxyFixture implements AfterEachCallback {
         CallNaming naming = new TargetNaming(SpanNames.getServiceName(name), traffic);
         return proxies.startProxy(
                 new InetSocketAddress(loopback, 0),
-                new ProxyServer.Route(naming, name, new InetSocketAddress(loopback, port), protocol, tls));
+                new Route(naming, name, new InetSocketAddress(loopback, port), protocol, tls));
     }
 
     void beginRun(String... faultIds) throws IOException {

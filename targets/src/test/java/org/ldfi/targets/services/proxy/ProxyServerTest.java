@@ -48,8 +48,7 @@ class ProxyServerTest {
         instance = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
         InetSocketAddress address = proxies.startProxy(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                new ProxyServer.Route(
-                        new TargetNaming("a"), "a.0", (InetSocketAddress) instance.getLocalSocketAddress()));
+                new Route(new TargetNaming("a"), "a.0", (InetSocketAddress) instance.getLocalSocketAddress()));
         caller = new Socket(address.getAddress(), address.getPort());
     }
 

@@ -34,7 +34,7 @@ class StatementsTest {
     }
 
     private static String readStatement(String name, String sample) {
-        return Message.ofCommand(MessageContent.ofValues("db.0.tcp." + name, sample), "")
+        return Message.ofCommand(MessageContent.ofValues("db.0.tcp." + name, sample), "", false)
                 .getStatement();
     }
 }

@@ -4,12 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.targets.services.proxy.CommandNamesTest.formatResp;
 import static org.ldfi.targets.services.proxy.Sockets.passText;
 
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.Socket;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.ldfi.ExpectedFailure;
 
 /** The equal messages of several subscribers differ in a header, from which racing calls get their names. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -25,7 +24,6 @@ class SubscribersTest {
     }
 
     @Test
-    @ExpectedFailure
     void publishedMessageNamesASubscriberWithoutAProxy() throws Exception {
         assertMessageNamesWorker();
     }
@@ -33,13 +31,23 @@ class SubscribersTest {
     private void assertMessageNamesWorker() throws Exception {
         fixture.startInstance("audit.0", Protocol.HTTP);
         ProxyFixture.Instance broker = fixture.startInstance("redis.0", Protocol.TCP);
-        fixture.registry.setCallerLookup((instance, callerPort, proxyPort) -> instance.equals("worker.0"));
+        fixture.registry.setCallerLookup(new CallerLookup() {
+            @Override
+            public Boolean isCaller(String instance, int callerPort, int proxyPort) {
+                return instance.equals("worker.0");
+            }
+
+            @Override
+            public String findCaller(int callerPort, int proxyPort) {
+                return "worker.0";
+            }
+        });
         Socket caller = broker.connectCaller();
         Socket session = broker.acceptCaller();
         passText(caller, session, formatResp("SUBSCRIBE", "orders"));
         passText(session, caller, formatResp("subscribe", "orders", "1"));
         // Lookups run in order, so this one awaits that of the subscriber.
-        fixture.registry.getCallerCache().findCaller(List.of(), null).join();
+        fixture.registry.getCallerCache().findCaller(new EmbeddedChannel()).join();
         fixture.beginRun();
 
         passText(session, caller, formatResp("message", "orders", "placed"));

@@ -73,7 +73,7 @@ class TableNamesTest {
     }
 
     private static String readTable(String name, String sample, Request request) {
-        return Message.ofCommand(MessageContent.ofValues("db.0.tcp." + name, sample), "")
+        return Message.ofCommand(MessageContent.ofValues("db.0.tcp." + name, sample), "", false)
                 .getTable(request);
     }
 }

@@ -50,7 +50,7 @@ class UnknownSenderTest {
         fixture.startInstance("orders.0", Protocol.HTTP);
         fixture.startInstance("store.0", Protocol.HTTP);
         fixture.beginRun("crash:orders.0");
-        ProxyServer.Route route = fixture.registry.getInstances().stream()
+        Route route = fixture.registry.getInstances().stream()
                 .map(proxy -> proxy.route)
                 .filter(other -> other.instance().equals(callee))
                 .findFirst()
