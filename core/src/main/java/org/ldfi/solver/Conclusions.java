@@ -61,10 +61,10 @@ final class Conclusions {
     }
 
     void requestConfirmations(RunRequests requests) {
-        findings.requestConfirmations(requests::requestConfirmation);
+        findings.requestConfirmations(requests);
         if (findings.hasMisgroupedSet()) {
             findings = findings.regroupSets(notes::isFlaky, requestClasses.get());
-            findings.requestConfirmations(requests::requestConfirmation);
+            findings.requestConfirmations(requests);
         }
     }
 

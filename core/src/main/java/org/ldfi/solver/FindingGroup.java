@@ -78,6 +78,10 @@ final class FindingGroup {
         return SAMPLE_ORDER.compare(samples.first(), sample) == 0;
     }
 
+    boolean wouldBeRepresentative(Sample sample) {
+        return samples.isEmpty() || SAMPLE_ORDER.compare(sample, samples.first()) < 0;
+    }
+
     /** Records that {@code sample} failed with this cause; with {@code isReproduced}, twice. */
     void acceptFailure(Sample sample, boolean isReproduced) {
         if (isReproduced && (confirmedSample == null || SAMPLE_ORDER.compare(sample, confirmedSample) < 0)) {

@@ -1,13 +1,17 @@
 package org.ldfi.solver;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,10 +31,19 @@ import org.ldfi.solver.diagram.SetLabel;
 final class FindingTable {
     /** Requests the runs that a selected set still needs. */
     interface ConfirmationRequester {
+        /** Returns whether a further confirmation may start now. */
+        boolean hasFreeRun();
+
         void requestConfirmation(int row, Experiment experiment, int round, boolean needsFreshRun);
     }
 
-    private record Selection(FindingGroup group, Sample sample) {}
+    private record Selection(FindingGroup group, Sample sample) {
+        boolean isUnchecked() {
+            return group.isUnchecked(sample);
+        }
+    }
+
+    private static final int RUNS_PER_CONFIRMATION = 2;
 
     private final SearchOptions options;
     private final Map<Request, List<Integer>> indexesByRequest;
@@ -41,6 +54,13 @@ final class FindingTable {
 
     private final Map<String, FindingGroup> groupsById = new LinkedHashMap<>();
     private final List<Selection> newSelections = new ArrayList<>();
+
+    /** The selections whose runs have not been requested yet, oldest first. */
+    private final Queue<Selection> waitingSelections = new ArrayDeque<>();
+
+    /** By finding id, the smallest set that will probably be reported, if its runs have not been requested yet. */
+    private final Map<String, Sample> likelySamplesById = new LinkedHashMap<>();
+
     private final Int2ObjectOpenHashMap<Selection> awaitedSelectionsByRow = new Int2ObjectOpenHashMap<>();
     private @Nullable Experiment refutedExperiment;
     private @Nullable Sample misgroupedSample;
@@ -82,14 +102,29 @@ final class FindingTable {
                 .countSets(label, count, options.requests().size()));
         added.visitSmallestSets(Math.max(1, options.confirmCount()), set -> {
             FindingGroup group = getGroup(set.findingId());
-            Sample sample = new Sample(
-                    createExperiment(set.seed(), set.requests(), set.faults()),
-                    set.requests().nextSetBit(0),
-                    round);
+            Sample sample = createSample(set, round);
             if (group.offerSample(sample)) {
                 newSelections.add(new Selection(group, sample));
             }
         });
+    }
+
+    /** Lets the representatives that {@code likely} would give be confirmed in advance. */
+    void addLikelySets(FailingSetDiagram likely, int round) {
+        likely.visitSmallestSets(
+                1,
+                set -> likelySamplesById.merge(
+                        set.findingId(), createSample(set, round), BinaryOperator.minBy(FindingGroup.SAMPLE_ORDER)));
+    }
+
+    /** Returns at most how many runs {@link #requestConfirmations} has left for later. */
+    int countWaitingRuns() {
+        return RUNS_PER_CONFIRMATION * (waitingSelections.size() + likelySamplesById.size());
+    }
+
+    private Sample createSample(FailingSet set, int round) {
+        return new Sample(
+                createExperiment(set.seed(), set.requests(), set.faults()), set.requests().nextSetBit(0), round);
     }
 
     private void addPendingSets() {
@@ -100,23 +135,46 @@ final class FindingTable {
         }
     }
 
-    /** Requests runs for the sets that were selected since the last call and have not been displaced. */
+    /** Requests runs for the selected sets that have not been displaced and then for the likely ones, while {@code requester} has room. */
     void requestConfirmations(ConfirmationRequester requester) {
         addPendingSets();
         for (Selection selection : newSelections) {
-            Sample sample = selection.sample();
-            if (selection.group().isUnchecked(sample)) {
-                int round = sample.round() + 1;
-                int row = experiments.internExperiment(sample.experiment(), Purpose.CONFIRMATION, round);
+            if (selection.isUnchecked()) {
+                int row = internSample(selection.sample());
                 awaitedSelectionsByRow.put(row, selection);
                 checkResult(row);
-                if (selection.group().isUnchecked(sample)) {
-                    requester.requestConfirmation(
-                            row, sample.experiment(), round, selection.group().isRepresentative(sample));
+                if (selection.isUnchecked()) {
+                    waitingSelections.add(selection);
                 }
             }
         }
         newSelections.clear();
+        while (!waitingSelections.isEmpty() && requester.hasFreeRun()) {
+            Selection selection = waitingSelections.remove();
+            if (selection.isUnchecked()) {
+                requestRuns(requester, selection.sample(), selection.group().isRepresentative(selection.sample()));
+            }
+        }
+        Iterator<Map.Entry<String, Sample>> entries = likelySamplesById.entrySet().iterator();
+        while (entries.hasNext()) {
+            Map.Entry<String, Sample> entry = entries.next();
+            FindingGroup group = groupsById.get(entry.getKey());
+            if (group == null || group.wouldBeRepresentative(entry.getValue())) {
+                if (!requester.hasFreeRun()) {
+                    continue;
+                }
+                requestRuns(requester, entry.getValue(), true);
+            }
+            entries.remove();
+        }
+    }
+
+    private void requestRuns(ConfirmationRequester requester, Sample sample, boolean needsFreshRun) {
+        requester.requestConfirmation(internSample(sample), sample.experiment(), sample.round() + 1, needsFreshRun);
+    }
+
+    private int internSample(Sample sample) {
+        return experiments.internExperiment(sample.experiment(), Purpose.CONFIRMATION, sample.round() + 1);
     }
 
     /** Compares the result of {@code row}, if it is a selected set and has one, with the reported cause. */

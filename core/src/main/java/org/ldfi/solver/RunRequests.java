@@ -5,7 +5,7 @@ import java.util.function.IntSupplier;
 import org.ldfi.model.Experiment;
 
 /** The runs that the current strategy and its findings have requested, so that each is requested and delivered once. */
-final class RunRequests {
+final class RunRequests implements FindingTable.ConfirmationRequester {
     private static final int CONFIRMATION_PRIORITY = Integer.MIN_VALUE;
 
     private final ExperimentTable experiments;
@@ -14,6 +14,7 @@ final class RunRequests {
     private final BitSet requestedRows = new BitSet();
     private final BitSet freshRequestedRows = new BitSet();
     private final BitSet deliveredRows = new BitSet();
+    private int freeConfirmationCount = Integer.MAX_VALUE;
 
     RunRequests(ExperimentTable experiments, TaskTable tasks, IntSupplier lineageVersion) {
         this.experiments = experiments;
@@ -28,7 +29,19 @@ final class RunRequests {
         }
     }
 
-    void requestConfirmation(int row, Experiment experiment, int round, boolean needsFreshRun) {
+    /** Sets how many further runs {@link #requestConfirmation} should open. */
+    void limitConfirmations(int runCount) {
+        freeConfirmationCount = runCount;
+    }
+
+    @Override
+    public boolean hasFreeRun() {
+        return freeConfirmationCount > 0;
+    }
+
+    @Override
+    public void requestConfirmation(int row, Experiment experiment, int round, boolean needsFreshRun) {
+        int previousCount = tasks.countRequestedRuns();
         if (!experiments.hasResult(row)) {
             requestRun(row, experiment, Purpose.CONFIRMATION, CONFIRMATION_PRIORITY, round, 0);
         }
@@ -44,6 +57,7 @@ final class RunRequests {
                     true,
                     0);
         }
+        freeConfirmationCount -= tasks.countRequestedRuns() - previousCount;
     }
 
     /** Records that the strategy gets a result of {@code row}, and returns whether it is the first. */
@@ -59,5 +73,6 @@ final class RunRequests {
         requestedRows.clear();
         freshRequestedRows.clear();
         deliveredRows.clear();
+        freeConfirmationCount = Integer.MAX_VALUE;
     }
 }

@@ -51,10 +51,21 @@ public interface StrategyContext {
         return AuditExtension.NONE;
     }
 
-    /** Returns the runs that have been requested and have no result yet, with the confirmations of all reported sets. */
+    /** Returns the runs that have been requested and have no result yet, with the confirmations that may start. */
     default int countOpenRuns() {
         return 0;
     }
+
+    /** Lets about {@code runCount} further confirmations start. The others wait for the next call, or until no task is open. */
+    default void limitConfirmations(int runCount) {}
+
+    /** Estimates the runs that wait because of {@link #limitConfirmations}. */
+    default int countWaitingConfirmations() {
+        return 0;
+    }
+
+    /** Names sets that will probably be reported, so that their confirmations can start. No conclusion rests on them. */
+    default void reportLikelySets(FailingSetDiagram sets, int round) {}
 
     /**
      * Reports a set that is known to be minimal and that failed or is predicted to fail. For each request the first report counts.

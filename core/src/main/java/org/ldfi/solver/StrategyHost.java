@@ -152,6 +152,9 @@ final class StrategyHost implements StrategyContext {
 
     /** Does what the strategy's calls left for the end of the step, when all its reports are known. */
     void finishStep() {
+        if (tasks.getOpenTasks().isEmpty() && tasks.countRequestedRuns() == 0) {
+            requests.limitConfirmations(Integer.MAX_VALUE);
+        }
         conclusions.requestConfirmations(requests);
         conclusions.findRefutation().ifPresent(this::requestHandover);
         if (handover == null) {
@@ -269,13 +272,28 @@ final class StrategyHost implements StrategyContext {
 
     @Override
     public AuditExtension chooseAuditExtension() {
-        return auditBudget.chooseExtension(workerShare, tasks.countRemainingExperiments() - countOpenRuns());
+        return auditBudget.chooseExtension(workerShare, tasks.countRemainingExperiments() - countOpenRuns() - countWaitingConfirmations());
     }
 
     @Override
     public int countOpenRuns() {
         conclusions.requestConfirmations(requests);
         return tasks.countRequestedRuns();
+    }
+
+    @Override
+    public void limitConfirmations(int runCount) {
+        requests.limitConfirmations(runCount);
+    }
+
+    @Override
+    public int countWaitingConfirmations() {
+        return conclusions.getTable().countWaitingRuns();
+    }
+
+    @Override
+    public void reportLikelySets(FailingSetDiagram sets, int round) {
+        conclusions.getTable().addLikelySets(sets, round);
     }
 
     @Override

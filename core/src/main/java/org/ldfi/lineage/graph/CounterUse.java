@@ -16,8 +16,6 @@ public record CounterUse(Child child, Site site, long timeMs, boolean result) {
         long filter = counters.stream().mapToLong(Counter::getFilterBit).reduce(0, (left, right) -> left | right);
         List<CounterUse> uses = new ArrayList<>();
         collectUses(root, sites.getRoot(), 0, sites, counters, filter, uses);
-        uses.removeIf(use -> !counters.contains(
-                use.child instanceof Child.CounterAdd add ? add.counter : ((Child.CounterTest) use.child).counter));
         uses.sort(Comparator.comparingLong(CounterUse::timeMs));
         return uses;
     }
@@ -33,7 +31,10 @@ public record CounterUse(Child child, Site site, long timeMs, boolean result) {
         for (Derivation.Step step : run.steps) {
             Child child = step.child();
             if (child instanceof Child.CounterAdd || child instanceof Child.CounterTest) {
-                uses.add(new CounterUse(child, site, startMs + step.startMs(), step.run().result == ResultTable.TRUE));
+                Counter counter = child instanceof Child.CounterAdd add ? add.counter : ((Child.CounterTest) child).counter;
+                if (counters.contains(counter)) {
+                    uses.add(new CounterUse(child, site, startMs + step.startMs(), step.run().result == ResultTable.TRUE));
+                }
             } else if (((step.run().addFilter | step.run().testFilter) & filter) != 0
                     && (!(child instanceof Child.Rpc rpc) || hasAnyCounter(rpc.handler.rule, counters))) {
                 Site inner = child instanceof Child.Rpc rpc ? sites.getChild(site, rpc.nameId) : site;

@@ -39,11 +39,7 @@ final class FailureReporter {
 
     void reportSets(JobBatch batch, int round) {
         List<JobAnswer> answers = batch.drainAnswers();
-        // A merge copies parts of the diagram of all sets so far, so the answers are united first.
-        DiagramBuilder united = new DiagramBuilder();
-        answers.stream()
-                .filter(JobAnswer::hasFailingSets)
-                .forEach(answer -> united.addDiagram(DiagramCodec.decodeDiagram(answer.getFailingSets())));
+        DiagramBuilder united = uniteSets(answers);
         if (united.countSets() > 0) {
             FailingSetDiagram sets = united.build();
             context.reportFailingSets(sets, round);
@@ -52,6 +48,20 @@ final class FailureReporter {
             }
         }
         reportIncompleteSets(answers, round);
+    }
+
+    /** Passes on the sets of a {@link Question.Forecast}. */
+    void reportLikelySets(JobBatch batch, int round) {
+        context.reportLikelySets(uniteSets(batch.drainAnswers()).build(), round);
+    }
+
+    /** A merge copies parts of the diagram of all sets so far, so the answers are united first. */
+    private static DiagramBuilder uniteSets(List<JobAnswer> answers) {
+        DiagramBuilder united = new DiagramBuilder();
+        answers.stream()
+                .filter(JobAnswer::hasFailingSets)
+                .forEach(answer -> united.addDiagram(DiagramCodec.decodeDiagram(answer.getFailingSets())));
+        return united;
     }
 
     /** Reports each set once for each cause, since the diagram keeps the requests of every report. */

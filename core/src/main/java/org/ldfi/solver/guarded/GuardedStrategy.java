@@ -3,13 +3,11 @@ package org.ldfi.solver.guarded;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.ldfi.lineage.graph.ContractViolationException;
 import org.ldfi.lineage.graph.proto.LineageDelta;
 import org.ldfi.lineage.graph.proto.ProbePlan;
@@ -27,6 +25,7 @@ import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.Strategy;
 import org.ldfi.solver.StrategyContext;
+import org.ldfi.solver.guarded.OpenQuestions.OpenQuestion;
 import org.ldfi.solver.guarded.RoundRuns.Run;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.ProposedRun;
@@ -43,9 +42,6 @@ public final class GuardedStrategy implements Strategy {
     /** Starts the promise that counts the digests under which the baseline's lineage was reused. */
     public static final String DIGESTS_PROMISE = "digests: ";
 
-    /** @param isOptional whether the next round cancels the batch, and does not wait for it */
-    private record OpenQuestion(Question question, JobBatch batch, boolean isOptional) {}
-
     private final SearchOptions options;
     private final StrategyContext context;
     private final LineageStore store;
@@ -53,7 +49,7 @@ public final class GuardedStrategy implements Strategy {
     private final ListingScope listingScope;
     private final FailureReporter reporter;
     private final FirstRuns firstRuns;
-    private final List<OpenQuestion> openQuestions = new ArrayList<>();
+    private final OpenQuestions questions;
     private final Map<Experiment, Integer> auditSizesByRun = new HashMap<>();
 
     /** By size, the sets that are left to decide, if a listing has named them all. */
@@ -61,6 +57,9 @@ public final class GuardedStrategy implements Strategy {
 
     /** The sizes whose early audit found too few sets that derive success. They are audited again once they are determined. */
     private final BitSet shortAuditSizes = new BitSet();
+
+    /** The sizes whose derived failing sets have all been reported at the current lineage version. */
+    private final BitSet reportedSizes = new BitSet();
 
     /** The slow runs that their rounds have not waited for. */
     private final Map<Experiment, ProposedRun> backgroundRuns = new LinkedHashMap<>();
@@ -97,6 +96,7 @@ public final class GuardedStrategy implements Strategy {
         store = new LineageStore(options);
         planner = new JobPlanner(options, context, store);
         listingScope = new ListingScope(store);
+        questions = new OpenQuestions(question -> listingScope.restrictListing(planner.openBatch(question)));
         firstRuns = new FirstRuns(options, store, planner);
         reporter = new FailureReporter(options, context);
         runs = new RoundRuns(context, 1);
@@ -129,6 +129,7 @@ public final class GuardedStrategy implements Strategy {
             return;
         }
         backgroundRuns.remove(experiment);
+        int version = store.getVersion();
         boolean isAwaited = runs.acceptResult(experiment);
         // A pack may simply be too large for the target to answer.
         boolean isTooLarge = judgement.outcome() == Outcome.MISSING_EVIDENCE
@@ -138,6 +139,10 @@ public final class GuardedStrategy implements Strategy {
         } else if (isAwaited) {
             lastRound = Math.max(lastRound, round);
             startRoundIfIdle();
+        }
+        if (store.getVersion() == version && context.countOpenRuns() == 0) {
+            // The round waits for the solver alone.
+            context.limitConfirmations(planner.countIdleConfirmations(determinedSize));
         }
     }
 
@@ -155,14 +160,11 @@ public final class GuardedStrategy implements Strategy {
             fallBack(answer.getContractViolation());
             return;
         }
-        OpenQuestion open = openQuestions.stream()
-                .filter(each -> each.batch().hasJob(jobId))
-                .findFirst()
-                .orElseThrow();
+        OpenQuestion open = questions.findByJob(jobId);
         Question question = open.question();
         JobBatch batch = open.batch();
         if (planner.rejectsMethod(question, batch, answer, enumeratedSize + 1)) {
-            cancelQuestions(
+            questions.closeQuestions(
                     other -> other.equals(open) || (other.isOptional() && !(question instanceof Question.Enumerate)));
             if (question instanceof Question.Gather) {
                 state = state.moveTo(RoundState.RUNNING);
@@ -174,7 +176,9 @@ public final class GuardedStrategy implements Strategy {
         requestProbes(answer);
         requestProposedRuns(question, answer);
         batch.acceptAnswer(jobId, answer);
-        if (batch.hasManyNewAnswers() && question.size() > enumeratedSize) {
+        if (question instanceof Question.Forecast && (batch.hasManyNewAnswers() || batch.isFinished())) {
+            reporter.reportLikelySets(batch, runs.getNumber() - 1);
+        } else if (batch.hasManyNewAnswers() && question.size() > enumeratedSize) {
             reportSets(batch);
         }
         if (expectsProbes && question instanceof Question.Gather && batch.isSearchingSubproblems()) {
@@ -183,7 +187,7 @@ public final class GuardedStrategy implements Strategy {
             completeNextSize();
         }
         if (batch.isFinished()) {
-            openQuestions.remove(open);
+            questions.closeQuestions(open::equals);
             finishQuestion(open);
             startRoundIfIdle();
         }
@@ -191,10 +195,7 @@ public final class GuardedStrategy implements Strategy {
 
     @Override
     public int getCompleteSize() {
-        int size = Math.min(enumeratedSize, auditedSize);
-        for (OpenQuestion open : openQuestions) {
-            size = open.question() instanceof Question.Audit audit ? Math.min(size, audit.size() - 1) : size;
-        }
+        int size = Math.min(Math.min(enumeratedSize, auditedSize), questions.getSmallestAuditSize() - 1);
         for (int auditSize : auditSizesByRun.values()) {
             size = Math.min(size, auditSize - 1);
         }
@@ -213,11 +214,7 @@ public final class GuardedStrategy implements Strategy {
 
     @Override
     public Optional<ProofProgress> getProofProgress() {
-        return openQuestions.stream()
-                .map(OpenQuestion::batch)
-                .filter(batch -> batch.isFinal() && batch.isSearchingSubproblems())
-                .min(Comparator.comparingInt(JobBatch::getSize))
-                .map(JobBatch::getProgress);
+        return questions.getProofProgress();
     }
 
     @Override
@@ -244,14 +241,16 @@ public final class GuardedStrategy implements Strategy {
         if (runs.getAwaitedCount() > 0) {
             return;
         }
-        cancelQuestions(OpenQuestion::isOptional);
-        if (!openQuestions.isEmpty() || enumeratedSize == options.maxFaults()) {
+        questions.closeQuestions(OpenQuestion::isOptional);
+        if (!questions.isEmpty() || enumeratedSize == options.maxFaults()) {
             return;
         }
         if (getRequestClasses().size() != store.getPublishedClassCount() && store.hasIncompleteRun()) {
             forgetIncompleteRunsOfOtherRequests();
         }
         context.publishDelta(store.drainDelta());
+        questions.startVersion();
+        reportedSizes.clear();
         runs = new RoundRuns(context, lastRound + 1);
         if (store.getVersion() == 1) {
             firstRuns.offerRemainingGuesses(runs);
@@ -262,7 +261,13 @@ public final class GuardedStrategy implements Strategy {
         }
         expectsProbes = planner.shouldProbe() && (probeCount == 0 || probeCount > roundProbeStart);
         roundProbeStart = probeCount;
+        context.limitConfirmations(planner.countEarlyConfirmations());
         startGathering();
+        if (planner.mayBeLastRound() && !planner.shouldList(determinedSize + 1) && determinedSize >= 0) {
+            // If no witness is left, the verdict waits for the longest of these and not for their sum.
+            enumerateLaterSizes(enumeratedSize + 1);
+            questions.askOptionalQuestion(new Question.Prove(options.maxFaults()));
+        }
     }
 
     private void startGathering() {
@@ -297,7 +302,7 @@ public final class GuardedStrategy implements Strategy {
         state = state.moveTo(RoundState.LISTING);
         int size = Math.max(listedSize, determinedSize) + 1;
         boolean isListable = planner.shouldList(size) && probeCount == roundProbeStart;
-        if (isListable && isOpen(GuardedStrategy::isFinalEnumeration)) {
+        if (isListable && questions.isOpen(GuardedStrategy::isFinalEnumeration)) {
             // The listing leaves out the supersets of its sets.
             return;
         }
@@ -321,8 +326,8 @@ public final class GuardedStrategy implements Strategy {
     private void askForListing(int size, List<Long> witnessedKeys) {
         state = state.moveTo(RoundState.LISTING);
         listedSize = size;
-        askQuestion(
-                new Question.Listing(size, size == enumeratedSize + 1, listingsBySize.get(size), witnessedKeys), false);
+        questions.askQuestion(
+                new Question.Listing(size, size == enumeratedSize + 1, listingsBySize.get(size), witnessedKeys));
     }
 
     private static boolean isFinalEnumeration(Question question) {
@@ -332,7 +337,7 @@ public final class GuardedStrategy implements Strategy {
     private void askForRuns(Question question) {
         state = state.moveTo(RoundState.GATHERING);
         runs.setFreeCount(planner.startWave(runs.getAwaitedCount()));
-        askQuestion(question, false);
+        questions.askQuestion(question);
         unpackedWitnesses = new ListedWitnesses();
     }
 
@@ -350,21 +355,21 @@ public final class GuardedStrategy implements Strategy {
     private void completeNextSize() {
         int size = enumeratedSize + 1;
         if (size > options.maxFaults()
-                || isOpen(question -> question.equals(new Question.Prove(size)) || isFinalEnumeration(question))) {
+                || questions.isOpen(question -> question.equals(new Question.Prove(size)) || isFinalEnumeration(question))) {
             return;
         }
         if (determinedSize >= size) {
             repeatShortAudit(size);
             askForAudits(size);
-            askQuestion(new Question.Enumerate(size, true, true, listingsBySize.get(size)), false);
+            if (reportedSizes.get(size)) {
+                markEnumerated(size);
+            } else {
+                questions.closeQuestions(open -> open.isOptional() && open.question().size() <= size);
+                questions.askQuestion(new Question.Enumerate(size, true, true, listingsBySize.get(size)));
+            }
         } else if (size < gatheredSize && size > 0 && !planner.shouldList(size) && !expectsProbes) {
-            askQuestion(new Question.Prove(size), false);
+            questions.askQuestion(new Question.Prove(size));
         }
-    }
-
-    private void askQuestion(Question question, boolean isOptional) {
-        openQuestions.add(
-                new OpenQuestion(question, listingScope.restrictListing(planner.openBatch(question)), isOptional));
     }
 
     private void askForAudits(int size) {
@@ -379,16 +384,7 @@ public final class GuardedStrategy implements Strategy {
         AuditExtension extension = size == options.maxFaults() ? context.chooseAuditExtension() : AuditExtension.NONE;
         // A list of every set is complete only once none of them reaches a hypothesis.
         shortAuditSizes.set(size, isEarly && !extension.equals(AuditExtension.NONE));
-        askQuestion(new Question.Audit(size, isEarly, isEarly ? AuditExtension.NONE : extension), false);
-    }
-
-    private boolean isOpen(Predicate<Question> isSelected) {
-        return openQuestions.stream().map(OpenQuestion::question).anyMatch(isSelected);
-    }
-
-    private void cancelQuestions(Predicate<OpenQuestion> isSelected) {
-        openQuestions.stream().filter(isSelected).forEach(open -> open.batch().cancelJobs());
-        openQuestions.removeIf(isSelected);
+        questions.askQuestion(new Question.Audit(size, isEarly, isEarly ? AuditExtension.NONE : extension));
     }
 
     private void finishQuestion(OpenQuestion open) {
@@ -414,10 +410,10 @@ public final class GuardedStrategy implements Strategy {
             }
         } else if (question instanceof Question.Prove && batch.getCandidateCount() == 0) {
             markDetermined(question.size());
-        } else if (question instanceof Question.Prove && !open.isOptional()) {
+        } else if (question instanceof Question.Prove && !open.isOptional() && !reportedSizes.get(question.size())) {
             // A derived failure whose subsets pass is minimal whatever else is open, so it need not wait.
-            askQuestion(
-                    new Question.Enumerate(question.size(), question.size() == enumeratedSize + 1, false, null), false);
+            questions.askQuestion(
+                    new Question.Enumerate(question.size(), question.size() == enumeratedSize + 1, false, null));
         }
     }
 
@@ -436,6 +432,9 @@ public final class GuardedStrategy implements Strategy {
 
     private void markDetermined(int size) {
         determinedSize = Math.max(determinedSize, size);
+        if (determinedSize == options.maxFaults()) {
+            context.limitConfirmations(Integer.MAX_VALUE);
+        }
         completeNextSize();
     }
 
@@ -467,6 +466,7 @@ public final class GuardedStrategy implements Strategy {
                 .forEach(experiment ->
                         runs.addSpareRun(new Run(experiment, Purpose.CANDIDATE, options.maxFaults() + 1))));
         planner.recordWave(witnesses.getRequiredCount(), runs.fillWave());
+        context.limitConfirmations(planner.countLateConfirmations(determinedSize));
         backgroundRuns.putAll(runs.releaseStragglers());
         boolean needsRuns = witnesses.getCount() > 0 && determinedSize < gatheredSize;
         if (needsRuns && runs.getAwaitedCount() == 0 && !store.hasUnpublishedResult()) {
@@ -486,20 +486,35 @@ public final class GuardedStrategy implements Strategy {
     }
 
     private void finishEnumeration(Question.Enumerate question, JobBatch batch) {
-        if (question.size() > enumeratedSize) {
+        int size = question.size();
+        if (size > enumeratedSize) {
             reportSets(batch);
+            reportedSizes.set(size);
         }
         if (question.isFinal()) {
-            enumeratedSize = question.size();
-            listingsBySize.remove(enumeratedSize);
-            reporter.publishSmallerSets(enumeratedSize);
-            completeNextSize();
-            if (state == RoundState.LISTING && !isOpen(Question.Listing.class::isInstance)) {
+            markEnumerated(size);
+            if (state == RoundState.LISTING && !questions.isOpen(Question.Listing.class::isInstance)) {
                 continueListing();
             }
-        } else if (question.isNextSize() && planner.shouldList(question.size() + 1)) {
+        } else if (question.isNextSize() && planner.shouldList(size + 1)) {
             // Where most single faults fail, their supersets would be most of the next listing.
-            reporter.publishSmallerSets(question.size());
+            reporter.publishSmallerSets(size);
+            if (size > enumeratedSize && state == RoundState.RUNNING && planner.shouldForecast(size + 1)) {
+                questions.askOptionalQuestion(new Question.Forecast(size + 1));
+            }
+        }
+    }
+
+    private void markEnumerated(int size) {
+        enumeratedSize = size;
+        listingsBySize.remove(size);
+        reporter.publishSmallerSets(size);
+        completeNextSize();
+    }
+
+    private void enumerateLaterSizes(int firstSize) {
+        for (int size = firstSize; size <= gatheredSize && planner.shouldEnumerateLaterSizes(); size++) {
+            questions.askOptionalQuestion(new Question.Enumerate(size, false, false, null));
         }
     }
 
@@ -517,14 +532,12 @@ public final class GuardedStrategy implements Strategy {
                         && (isNearEnd || enumeratedSize + 1 < options.maxFaults()));
         if (planner.isRoundExpensive() && listsNextSize && enumeratedSize >= 0) {
             // No proof of the next size has been opened, so nothing else lists its failing sets in this round.
-            askQuestion(new Question.Enumerate(enumeratedSize + 1, true, false, null), true);
+            questions.askOptionalQuestion(new Question.Enumerate(enumeratedSize + 1, true, false, null));
         }
         if (isNearEnd) {
-            for (int size = enumeratedSize + 2; size <= gatheredSize && planner.shouldEnumerateLaterSizes(); size++) {
-                askQuestion(new Question.Enumerate(size, false, false, null), true);
-            }
+            enumerateLaterSizes(enumeratedSize + 2);
             if (planner.shouldPack() && !isListing && witnesses.getRequiredCount() == 0) {
-                askQuestion(new Question.Prove(gatheredSize), true);
+                questions.askOptionalQuestion(new Question.Prove(gatheredSize));
             }
         }
     }

@@ -265,6 +265,46 @@ final class JobPlanner {
         return isRoundExpensive() && size == options.maxFaults() && witnessCount < context.getWorkerShare() / 2;
     }
 
+    /** Returns whether the round before had so few witnesses that this one may have none. */
+    boolean mayBeLastRound() {
+        return isWave() && !shouldProbe() && !gathersBySize && lastRequiredCount < context.getWorkerShare() / 4;
+    }
+
+    /** Returns whether idle workers would confirm the findings of {@code size} before the size below is complete. */
+    boolean shouldForecast(int size) {
+        return isWave()
+                && supportsFamilies
+                && size <= options.maxFaults()
+                && lastRequiredCount < context.getWorkerShare()
+                && context.countWaitingConfirmations() < context.getWorkerShare() / 2;
+    }
+
+    /** Returns the confirmations that may start before a round's runs are planned. Each holds a worker that they may need. */
+    int countEarlyConfirmations() {
+        int share = context.getWorkerShare();
+        if (!isWave()) {
+            return Integer.MAX_VALUE;
+        }
+        return lastRequiredCount < share / 2 ? share / 2 - context.countOpenRuns() : share - (int) (WAVE_SHARE * share);
+    }
+
+    /** Returns those that may start once the runs are planned. Further ones would start as the wave ends, and delay the next. */
+    int countLateConfirmations(int determinedSize) {
+        return isWave() && determinedSize < options.maxFaults()
+                ? context.getWorkerShare() - context.countOpenRuns()
+                : Integer.MAX_VALUE;
+    }
+
+    /** Returns those that may start while a round waits for the solver, which may end at any time. */
+    int countIdleConfirmations(int determinedSize) {
+        return isWave() && determinedSize < options.maxFaults() ? context.getWorkerShare() / 2 : Integer.MAX_VALUE;
+    }
+
+    /** Returns whether the last round of packs was one wave of the workers, and the next would be. */
+    private boolean isWave() {
+        return waveSize < Integer.MAX_VALUE && countWaveRuns(0) < Integer.MAX_VALUE;
+    }
+
     /** The jobs of a long proof occupy every worker, and must not delay a smaller size. In a wave, the lineage goes first. */
     int getAuditPriority(int size) {
         return waveSize < Integer.MAX_VALUE || size == options.maxFaults()
@@ -306,6 +346,10 @@ final class JobPlanner {
                 .setRandomSeed(Keys.combine(options.seeds().get(0), batchCount++));
         if (question instanceof Question.Enumerate enumeration) {
             return openEnumeration(enumeration, template.setKind(JobKind.ENUMERATE));
+        }
+        if (question instanceof Question.Forecast) {
+            template.setKind(JobKind.ENUMERATE).setKnowsSmallerSets(true);
+            return new JobBatch(context, options.workerCount(), template.build(), 1, false);
         }
         int partCount = countRuleParts();
         if (question instanceof Question.Audit audit) {
@@ -378,19 +422,16 @@ final class JobPlanner {
     }
 
     private int countRuleParts() {
-        // With few witnesses left, the searches take most of a round's planning, and they divide well.
-        boolean isMostlySearch = waveSize < Integer.MAX_VALUE
-                && !shouldProbe()
-                && !shouldList(0)
-                && lastRequiredCount > 0
-                && lastRequiredCount < SLOW_SEARCH_DEFERRAL_COUNT / 2;
-        int maxCount = gathersBySize || isMostlySearch || store.getStateCount() > LARGE_STATE_COUNT
+        // A wave waits for its plan, while the workers have nothing else to do.
+        boolean delaysWave = isWave() && !shouldProbe() && lastRequiredCount > 0;
+        int maxCount = gathersBySize || delaysWave || store.getStateCount() > LARGE_STATE_COUNT
                 ? MANY_RULE_PARTS
                 : FEW_RULE_PARTS;
         if (waveSize == Integer.MAX_VALUE && isRoundExpensive() && shouldPack()) {
             maxCount = Math.min(maxCount, Math.max(1, countSlowPacks() / MIN_SLOW_PACKS_PER_PART));
         }
-        return Math.min(Math.min(options.workerCount(), maxCount), 1 + store.getStateCount() / STATES_PER_PART);
+        int partCount = Math.min(Math.min(options.workerCount(), maxCount), 1 + store.getStateCount() / STATES_PER_PART);
+        return delaysWave ? Math.min(partCount, 1 + waveSize / MIN_WAVE_SIZE) : partCount;
     }
 
     /** Returns the most packs of each seed in a round that is not planned as one wave. */
@@ -405,7 +446,7 @@ final class JobPlanner {
         boolean savesRounds = fillsOneWave && options.packing() == SearchOptions.Packing.AUTO;
         int maxCount = isRoundExpensive() ? countSlowPacks() : Integer.MAX_VALUE;
         int spreadCount = savesRounds
-                ? waveSize - Math.min(lastDeferredCount, waveSize / 2)
+                ? waveSize - Math.min(lastDeferredCount + context.countWaitingConfirmations(), (int) (MAX_DISPLACED_SHARE * waveSize))
                 : Math.min(PACKS_PER_ROUND, maxCount / 2);
 
         return witnesses

@@ -53,6 +53,9 @@ final class Packer {
     /** Leaving out one witness in this many is taken to cost a round. The added time doubles while that is the larger cost. */
     private static final int WITNESSES_PER_LOST_ROUND = 8;
 
+    /** In a wave, packs leave workers to other runs only while they have at most this many witnesses each. */
+    private static final int SPARSE_WITNESS_COUNT = 4;
+
     /** A new pack chooses among this many random request classes, by a sample of this many open witnesses. */
     private static final int TRIED_CLASS_COUNT = 6;
 
@@ -164,11 +167,14 @@ final class Packer {
         orderWitnesses(candidates);
         Packing packing = job.getPacking();
         int maxCount = Math.max(Math.max(1, packing.getMaxPackCount() / 4), packing.getMaxPackCount() - singleCount);
-        int spreadCount =
-                Math.min(maxCount, Math.min(packing.getPackCount(), seeds.size() / packing.getMinWitnessCount()));
         // A larger witness only saves a proof, so it gets what the others leave of the runs and of their retry budgets.
         maxFaultCount = job.getSize();
         long requiredCount = countOpen();
+        int spreadCount = (int) Math.min(
+                maxCount,
+                Math.max(
+                        Math.min(packing.getPackCount(), seeds.size() / packing.getMinWitnessCount()),
+                        packing.getSpeculates() ? requiredCount / SPARSE_WITNESS_COUNT : 0));
         long usualMs = estimateUsualDurationMs();
         long addedMs = MIN_ADDED_MS;
         do {

@@ -43,6 +43,12 @@ sealed interface Question {
             boolean isFinal,
             @Nullable UndeterminedSets listing) implements Question {}
 
+    /**
+     * Which sets of exactly this size derive failure and hold no reported set? The size before is not complete, so they may not be minimal. They
+     * are not reported, but the runs that would confirm them can start.
+     */
+    record Forecast(int size) implements Question {}
+
     /** Which sets that derive success shall run, to check the target's promises?
      *
      * @param isEarly whether some sets of this size may still reach a hypothesis
