@@ -42,6 +42,9 @@ public final class MeshChange implements Callable<Integer> {
     @Option(names = "--services", description = "How many services change. Only services that make calls are chosen.")
     private int serviceCount = 5;
 
+    @Option(names = "--no-new-calls", description = "No change adds a call.")
+    private boolean keepsCalls;
+
     @Option(names = "--seed")
     private long seed = 1;
 
@@ -81,7 +84,8 @@ public final class MeshChange implements Callable<Integer> {
         Collections.shuffle(names, random);
         Map<String, Change> changesByService = new LinkedHashMap<>();
         for (String name : names.stream().limit(serviceCount).toList()) {
-            Change change = Change.values()[changesByService.size() % Change.values().length];
+            int firstIndex = keepsCalls ? 1 : 0;
+            Change change = Change.values()[firstIndex + changesByService.size() % (Change.values().length - firstIndex)];
             changesByService.put(name, change);
             Map<String, Object> endpoint = endpointsByService.get(name);
             Map<String, Object> call =

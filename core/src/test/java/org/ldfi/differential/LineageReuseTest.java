@@ -119,9 +119,10 @@ class LineageReuseTest {
         }
     }
 
-    @Test
-    void firstRoundOfAWarmStartIsNoLargerThanThatOfAColdOne() {
-        Target target = new Emulator(EXAMPLE, MeshDigests.computeDigests(EXAMPLE))::run;
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void firstRoundOfAWarmStartIsNoLargerThanThatOfAColdOne(boolean hasDigests) {
+        Target target = new Emulator(EXAMPLE, hasDigests ? MeshDigests.computeDigests(EXAMPLE) : Map.of())::run;
         SearchOptions options = createOptions(EXAMPLE).setWorkerCount(200).build();
         Search cold = runSearch(options, target, 1);
 

@@ -27,7 +27,7 @@ final class FirstRuns {
         this.planner = planner;
     }
 
-    /** Before the first delta a result holds its whole trace, so the first round has only the guesses that save a later one. */
+    /** Before the first delta a result holds its whole trace, so the first round has only the guesses whose results have none. */
     void requestFirstRound(RoundRuns runs) {
         ByteString warmLineage = options.warmLineage();
         // A reused lineage has its attribute tests.
@@ -47,8 +47,6 @@ final class FirstRuns {
                     runs,
                     selectGuesses(SolverCodec.parseMessage(ReusableLineage.parser(), warmLineage)
                             .getIncompleteGuessIndexesList()));
-        } else if (planner.getFirstWaveSize() < Integer.MAX_VALUE) {
-            offerGuesses(runs, options.warmStart());
         }
     }
 
@@ -60,6 +58,12 @@ final class FirstRuns {
             offerGuesses(runs, selectGuesses(reuse.guessIndexes()));
         } else if (planner.getFirstWaveSize() == Integer.MAX_VALUE) {
             offerGuesses(runs, options.warmStart());
+        } else {
+            // One wave replaces the first planned one, and the largest packs show more than that would.
+            options.warmStart().stream()
+                    .filter(guess -> guess.faults().size() > options.maxFaults())
+                    .sorted(Comparator.comparingInt(guess -> -guess.faults().size()))
+                    .forEach(pack -> runs.offerRun(new Run(pack, Purpose.PACK, 0)));
         }
     }
 

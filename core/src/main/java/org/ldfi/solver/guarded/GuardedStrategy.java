@@ -585,8 +585,7 @@ public final class GuardedStrategy implements Strategy {
             if (proposed.getIsDeferrable()) {
                 runs.deferRun(run);
             } else if (proposed.getHypothesisKeysCount() == 0) {
-                runs.offerRun(run);
-                runs.addProposal(experiment, proposed);
+                runs.offerProposal(run, proposed);
             } else if (unpackedWitnesses.addWitness(answer, proposed)) {
                 if (question instanceof Question.Listing && planner.shouldPack()) {
                     runs.addSpareRun(run);

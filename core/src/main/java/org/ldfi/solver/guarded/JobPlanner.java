@@ -76,6 +76,12 @@ final class JobPlanner {
     /** About 8 CPU seconds: what the searches with the bounds may spend on one question, if the family search can replace them. */
     private static final long MAX_TRIAL_WORK = 40_000_000;
 
+    /** In a wave, the work of a finished search includes that of its many parts' plans and packs. */
+    private static final double WAVE_TRIAL_FACTOR = 1.5;
+
+    /** About a CPU second. */
+    private static final long MIN_COSTLY_GATHER_WORK = 5_000_000;
+
     /** Past either, gathering for all sizes at once holds up the smaller ones for too long. */
     private static final long MAX_JOINT_GATHER_WORK = 200_000_000;
 
@@ -128,6 +134,9 @@ final class JobPlanner {
 
     private int lastDeferredCount;
 
+    /** The most work of a {@link Question.Gather} so far. */
+    private long maxGatherWork;
+
     JobPlanner(SearchOptions options, StrategyContext context, LineageStore store) {
         this.options = options;
         this.context = context;
@@ -168,9 +177,10 @@ final class JobPlanner {
 
     /** Records a finished {@link Question.Gather} that has found witnesses or probes. */
     void recordGathering(JobBatch batch, boolean hasProbes) {
+        maxGatherWork = Math.max(maxGatherWork, batch.getWorkCount());
         if (supportsFamilies
                 && !hasProbes
-                && batch.getWorkCount() > batch.getTemplate().getMaxTrialWork()) {
+                && batch.getWorkCount() > batch.getTemplate().getMaxTrialWork() * (isWave() ? WAVE_TRIAL_FACTOR : 1)) {
             maxListedSize = options.maxFaults();
         }
         // The trial limits the searches of each round, which is all that matters beside slow experiments.
@@ -422,8 +432,10 @@ final class JobPlanner {
     }
 
     private int countRuleParts() {
-        // A wave waits for its plan, while the workers have nothing else to do.
-        boolean delaysWave = isWave() && !shouldProbe() && lastRequiredCount > 0;
+        // A wave waits for its plan. Further parts repeat some work, which pays if the plan is costly or is mostly searches.
+        boolean delaysWave = isWave()
+                && !shouldProbe()
+                && (maxGatherWork > MIN_COSTLY_GATHER_WORK || lastRequiredCount < SLOW_SEARCH_DEFERRAL_COUNT / 2);
         int maxCount = gathersBySize || delaysWave || store.getStateCount() > LARGE_STATE_COUNT
                 ? MANY_RULE_PARTS
                 : FEW_RULE_PARTS;

@@ -72,6 +72,7 @@ final class LineageStore {
         return stateCount;
     }
 
+    /** Returns whether a result has added something that the next delta will hold. */
     boolean hasUnpublishedResult() {
         return hasUnpublishedResult;
     }
@@ -87,7 +88,7 @@ final class LineageStore {
      */
     boolean addResult(Experiment experiment, int countedIndex, Judgement judgement, ByteString observation) {
         Observation parsed = SolverCodec.parseMessage(Observation.parser(), observation);
-        hasUnpublishedResult = true;
+        int knownCount = stateCount + unpublished.getAttributeTestsCount();
         offersProbes |= parsed.getOffersProbes();
         if (judgement.outcome() == Outcome.MISSING_EVIDENCE && !experiment.isProbe()) {
             hasIncompleteRun = true;
@@ -108,6 +109,9 @@ final class LineageStore {
         if (parsed.getStructured()) {
             addObservation(parsed, countedIndex);
         }
+        hasUnpublishedResult |= experiment.isProbe()
+                || judgement.outcome() == Outcome.MISSING_EVIDENCE
+                || stateCount + unpublished.getAttributeTestsCount() > knownCount;
         return parsed.getStructured() || experiment.isProbe() || judgement.outcome() == Outcome.MISSING_EVIDENCE;
     }
 

@@ -30,6 +30,7 @@ final class Packer {
         int size;
 
         IntList faults;
+        boolean exceedsShare;
 
         Pack(Candidate candidate, int classIndex) {
             this.classIndex = classIndex;
@@ -55,6 +56,9 @@ final class Packer {
 
     /** In a wave, packs leave workers to other runs only while they have at most this many witnesses each. */
     private static final int SPARSE_WITNESS_COUNT = 4;
+
+    /** The jobs of a wave need unequal numbers of packs, so each may propose this many times its share. */
+    private static final int SHARE_EXTENSION_FACTOR = 3;
 
     /** A new pack chooses among this many random request classes, by a sample of this many open witnesses. */
     private static final int TRIED_CLASS_COUNT = 6;
@@ -129,6 +133,7 @@ final class Packer {
                     .setSize(pack.size)
                     .setPacked(isPacked)
                     .setDurationMs(durationMs)
+                    .setExceedsShare(pack.exceedsShare)
                     .setIsDeferrable(mayLoseEvidence);
             retries.forEach(fault -> run.addFaults(answer.encodeFault(fault)));
             if (durationMs > RoundRuns.MAX_STRAGGLER_DELAY_MS) {
@@ -177,12 +182,17 @@ final class Packer {
                         packing.getSpeculates() ? requiredCount / SPARSE_WITNESS_COUNT : 0));
         long usualMs = estimateUsualDurationMs();
         long addedMs = MIN_ADDED_MS;
+        int extendedCount = packing.getSpeculates() ? SHARE_EXTENSION_FACTOR * maxCount : maxCount;
+        // A wave that is spread over fewer packs has room, which costs less than time.
+        boolean hasRoom = packing.getPackCount() < packing.getMaxPackCount() && spreadCount < maxCount;
         do {
             maxDurationMs = usualMs + addedMs;
-            fillPacks(spreadCount, maxCount);
+            fillPacks(spreadCount, hasRoom ? extendedCount : maxCount);
             addedMs *= 2;
         } while (addedMs <= MAX_ADDED_MS
                 && addedMs * requiredCount < ExperimentPrice.FULL_DELAY_MS * WITNESSES_PER_LOST_ROUND * countOpen());
+        openFullPacks(extendedCount);
+        packs.stream().skip(maxCount).forEach(pack -> pack.exceedsShare = true);
         maxFaultCount = Integer.MAX_VALUE;
         fillPacks(spreadCount, packing.getSpeculates() ? Math.max(1, packing.getPackCount() - singleCount) : maxCount);
         if (packing.getSpeculates()) {
@@ -227,7 +237,7 @@ final class Packer {
 
     /** Sparse packs are predicted better, so it first spreads the witnesses evenly over {@code spreadCount} packs. */
     private void fillPacks(int spreadCount, int maxCount) {
-        while (packs.size() < spreadCount && openPack()) {
+        while (packs.size() < spreadCount && openPack(countOpen() > spreadCount - packs.size())) {
             extendPack(packs.get(packs.size() - 1), countOpen() / (spreadCount - packs.size() + 1));
         }
         for (Pack pack : packs) {
@@ -235,18 +245,22 @@ final class Packer {
                 extendPack(pack, Long.MAX_VALUE);
             }
         }
-        while (packs.size() < maxCount && openPack()) {
+        openFullPacks(maxCount);
+    }
+
+    private void openFullPacks(int maxCount) {
+        while (packs.size() < maxCount && openPack(true)) {
             extendPack(packs.get(packs.size() - 1), Long.MAX_VALUE);
         }
     }
 
-    /** Returns false if no witness is left. */
-    private boolean openPack() {
+    /** Returns false if no witness is left. A witness that will run alone keeps its class, for which it is surest. */
+    private boolean openPack(boolean needsJoiners) {
         MovableWitness seed = seeds.stream().filter(this::isOpen).findFirst().orElse(null);
         if (seed == null) {
             return false;
         }
-        IntList classes = job.getPacking().getSpeculates()
+        IntList classes = needsJoiners && job.getPacking().getSpeculates()
                 ? IntArrayList.toList(random.ints(
                                 TRIED_CLASS_COUNT, 0, workspace.domain.classes().size())
                         .distinct())

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.ldfi.model.Experiment;
 import org.ldfi.solver.ExperimentPrice;
 import org.ldfi.solver.Purpose;
@@ -31,6 +32,7 @@ final class RoundRuns {
 
     private final Set<Experiment> delayedRuns = new HashSet<>();
     private final Map<Experiment, ProposedRun> proposals = new LinkedHashMap<>();
+    private final List<Run> excessRuns = new ArrayList<>();
     private final List<Run> deferredRuns = new ArrayList<>();
     private final List<Run> spareRuns = new ArrayList<>();
     private int maxCount = Integer.MAX_VALUE;
@@ -65,9 +67,14 @@ final class RoundRuns {
         }
     }
 
-    /** Records what the job that has proposed {@code experiment} predicts about it. */
-    void addProposal(Experiment experiment, ProposedRun proposal) {
-        proposals.put(experiment, proposal);
+    /** Offers {@code run} with what its job predicts about it. One that exceeds the job's share waits for {@link #fillWave}. */
+    void offerProposal(Run run, ProposedRun proposal) {
+        proposals.put(run.experiment(), proposal);
+        if (proposal.getExceedsShare()) {
+            excessRuns.add(run);
+        } else {
+            offerRun(run);
+        }
     }
 
     /** Stops waiting for the runs that are predicted to take far longer than most, and returns them. */
@@ -125,13 +132,14 @@ final class RoundRuns {
         }
     }
 
-    /** Gives the rest of the wave to the deferred runs and then the spare ones, and returns how many of the former did not fit. */
+    /** Gives the rest of the wave to the excess, the deferred and the spare runs in this order. Returns how many of the first two kinds did not fit. */
     int fillWave() {
+        excessRuns.forEach(this::offerRun);
         deferredRuns.forEach(this::offerRun);
         if (maxCount < Integer.MAX_VALUE || count == 0) {
             spareRuns.forEach(this::offerRun);
         }
-        return (int) deferredRuns.stream()
+        return (int) Stream.concat(excessRuns.stream(), deferredRuns.stream())
                 .filter(run ->
                         !awaitedRuns.contains(run.experiment()) && context.getJudgement(run.experiment()) == null)
                 .count();
