@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import org.ldfi.campaign.scheduler.RoundDurations;
 import org.ldfi.differential.ParallelCampaign;
 import org.ldfi.differential.TaskExecutor;
 import org.ldfi.model.Target;
@@ -31,11 +32,15 @@ final class ClockedCampaign {
     /** Workers get tasks at multiples of this interval, so that several tasks execute at once. */
     private static final long TICK_MS = 100;
 
+    private static final long MAX_STEP_MS = 500;
+
     private final Search search;
     private final Target target;
     private final double jobTimeFactor;
     private final SearchWorker worker;
     private final LongSet startedIds = new LongOpenHashSet();
+    private final LongSet lateIds = new LongOpenHashSet();
+    private final RoundDurations roundDurations = new RoundDurations();
     private final PriorityQueue<Execution> executions = new PriorityQueue<>(Comparator.comparingLong(Execution::endMs)
             .thenComparingLong(execution -> execution.task().id()));
     private long nowMs;
@@ -54,17 +59,33 @@ final class ClockedCampaign {
         try {
             while (search.getStatus() == Search.Status.RUNNING && !isTimeUp.test(nowMs)) {
                 startTasks(executor);
-                nowMs = (executions.element().endMs() + TICK_MS - 1) / TICK_MS * TICK_MS;
+                long nextMs = Math.min(executions.element().endMs(), nowMs + MAX_STEP_MS);
+                nowMs = (nextMs + TICK_MS - 1) / TICK_MS * TICK_MS;
                 while (!executions.isEmpty() && executions.element().endMs() <= nowMs) {
                     Execution execution = executions.remove();
+                    if (execution.result() instanceof TaskResult.Ran ran) {
+                        roundDurations.recordClosing(search.getRound(ran.taskId()), 1000 * ran.elapsedMs());
+                    }
                     search.applyResult(execution.result());
                     observer.accept(execution);
                 }
+                markLateRuns();
                 executions.removeIf(execution -> execution.task() instanceof Task.Solve
                         && search.findOpenTask(execution.task().id()) == null);
             }
         } finally {
             executor.shutdownNow();
+        }
+    }
+
+    private void markLateRuns() {
+        for (Execution execution : executions) {
+            long taskId = execution.task().id();
+            if (execution.task() instanceof Task.Run
+                    && roundDurations.isLate(search.getRound(taskId), 1000 * (nowMs - execution.startMs()))
+                    && lateIds.add(taskId)) {
+                search.markDelayed(taskId);
+            }
         }
     }
 
@@ -82,6 +103,9 @@ final class ClockedCampaign {
                     .limit(search.getOptions().workerCount() - busyCount)
                     .forEach(task -> {
                         startedIds.add(task.id());
+                        if (task instanceof Task.Run) {
+                            roundDurations.recordOpening(search.getRound(task.id()));
+                        }
                         started.add(CompletableFuture.supplyAsync(() -> executeTask(task), executor));
                     });
         }

@@ -85,7 +85,8 @@ public final class MeshChange implements Callable<Integer> {
         Map<String, Change> changesByService = new LinkedHashMap<>();
         for (String name : names.stream().limit(serviceCount).toList()) {
             int firstIndex = keepsCalls ? 1 : 0;
-            Change change = Change.values()[firstIndex + changesByService.size() % (Change.values().length - firstIndex)];
+            Change change =
+                    Change.values()[firstIndex + changesByService.size() % (Change.values().length - firstIndex)];
             changesByService.put(name, change);
             Map<String, Object> endpoint = endpointsByService.get(name);
             Map<String, Object> call =

@@ -124,7 +124,9 @@ final class FindingTable {
 
     private Sample createSample(FailingSet set, int round) {
         return new Sample(
-                createExperiment(set.seed(), set.requests(), set.faults()), set.requests().nextSetBit(0), round);
+                createExperiment(set.seed(), set.requests(), set.faults()),
+                set.requests().nextSetBit(0),
+                round);
     }
 
     private void addPendingSets() {
@@ -155,7 +157,8 @@ final class FindingTable {
                 requestRuns(requester, selection.sample(), selection.group().isRepresentative(selection.sample()));
             }
         }
-        Iterator<Map.Entry<String, Sample>> entries = likelySamplesById.entrySet().iterator();
+        Iterator<Map.Entry<String, Sample>> entries =
+                likelySamplesById.entrySet().iterator();
         while (entries.hasNext()) {
             Map.Entry<String, Sample> entry = entries.next();
             FindingGroup group = groupsById.get(entry.getKey());

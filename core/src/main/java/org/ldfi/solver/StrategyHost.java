@@ -272,7 +272,8 @@ final class StrategyHost implements StrategyContext {
 
     @Override
     public AuditExtension chooseAuditExtension() {
-        return auditBudget.chooseExtension(workerShare, tasks.countRemainingExperiments() - countOpenRuns() - countWaitingConfirmations());
+        return auditBudget.chooseExtension(
+                workerShare, tasks.countRemainingExperiments() - countOpenRuns() - countWaitingConfirmations());
     }
 
     @Override

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /** Tells which experiments of one campaign take much longer than most others of their round, so that the round need not wait for them. */
-final class RoundDurations {
+public final class RoundDurations {
     /** In a smaller round, repeating the witnesses of a late experiment costs more than waiting saves. */
     private static final int MIN_EXPERIMENT_COUNT = 50;
 
@@ -26,12 +26,12 @@ final class RoundDurations {
 
     private final Int2ObjectMap<Round> roundsByNumber = new Int2ObjectOpenHashMap<>();
 
-    void recordOpening(int roundNumber) {
+    public void recordOpening(int roundNumber) {
         roundsByNumber.computeIfAbsent(roundNumber, absent -> new Round()).openedCount++;
     }
 
     /** {@code elapsedUs} is negative if the experiment has closed without a result. */
-    void recordClosing(int roundNumber, long elapsedUs) {
+    public void recordClosing(int roundNumber, long elapsedUs) {
         Round round = roundsByNumber.get(roundNumber);
         if (!round.hasUsualTime()) {
             round.usualUs = Math.max(round.usualUs, elapsedUs);
@@ -43,7 +43,7 @@ final class RoundDurations {
     }
 
     /** Requires an open experiment in the round, which has run for {@code elapsedUs}. */
-    boolean isLate(int roundNumber, long elapsedUs) {
+    public boolean isLate(int roundNumber, long elapsedUs) {
         Round round = roundsByNumber.get(roundNumber);
         return round.openedCount >= MIN_EXPERIMENT_COUNT
                 && round.hasUsualTime()

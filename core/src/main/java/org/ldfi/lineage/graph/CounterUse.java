@@ -31,9 +31,11 @@ public record CounterUse(Child child, Site site, long timeMs, boolean result) {
         for (Derivation.Step step : run.steps) {
             Child child = step.child();
             if (child instanceof Child.CounterAdd || child instanceof Child.CounterTest) {
-                Counter counter = child instanceof Child.CounterAdd add ? add.counter : ((Child.CounterTest) child).counter;
+                Counter counter =
+                        child instanceof Child.CounterAdd add ? add.counter : ((Child.CounterTest) child).counter;
                 if (counters.contains(counter)) {
-                    uses.add(new CounterUse(child, site, startMs + step.startMs(), step.run().result == ResultTable.TRUE));
+                    uses.add(new CounterUse(
+                            child, site, startMs + step.startMs(), step.run().result == ResultTable.TRUE));
                 }
             } else if (((step.run().addFilter | step.run().testFilter) & filter) != 0
                     && (!(child instanceof Child.Rpc rpc) || hasAnyCounter(rpc.handler.rule, counters))) {

@@ -50,21 +50,18 @@ final class FirstRuns {
         }
     }
 
-    /** Runs the warm start's experiments whose lineage has not been reused. */
-    void offerRemainingGuesses(RoundRuns runs) {
+    /** Runs the warm start's experiments whose lineage has not been reused. Returns whether they take the place of a planned round. */
+    boolean offerRemainingGuesses(RoundRuns runs) {
         LineageReuse reuse = store.getReuse();
-        runs.setFreeCount(planner.getFirstWaveSize());
-        if (reuse != null) {
-            offerGuesses(runs, selectGuesses(reuse.guessIndexes()));
-        } else if (planner.getFirstWaveSize() == Integer.MAX_VALUE) {
-            offerGuesses(runs, options.warmStart());
-        } else {
-            // One wave replaces the first planned one, and the largest packs show more than that would.
-            options.warmStart().stream()
-                    .filter(guess -> guess.faults().size() > options.maxFaults())
-                    .sorted(Comparator.comparingInt(guess -> -guess.faults().size()))
-                    .forEach(pack -> runs.offerRun(new Run(pack, Purpose.PACK, 0)));
-        }
+        int waveSize = planner.getFirstWaveSize();
+        List<Experiment> guesses = reuse == null ? options.warmStart() : selectGuesses(reuse.guessIndexes());
+        boolean replacesPlan = reuse != null || waveSize == Integer.MAX_VALUE;
+        // All of them would take as many waves as a cold start. The first plan leaves room for the last, which show the
+        // ends of the longest chains.
+        int firstIndex = replacesPlan ? 0 : Math.max(0, guesses.size() - waveSize / 2);
+        runs.setFreeCount(waveSize);
+        offerGuesses(runs, guesses.subList(firstIndex, guesses.size()));
+        return replacesPlan;
     }
 
     private List<Experiment> selectGuesses(List<Integer> indexes) {

@@ -253,8 +253,7 @@ public final class GuardedStrategy implements Strategy {
         reportedSizes.clear();
         runs = new RoundRuns(context, lastRound + 1);
         if (store.getVersion() == 1) {
-            firstRuns.offerRemainingGuesses(runs);
-            if (runs.getAwaitedCount() > 0) {
+            if (firstRuns.offerRemainingGuesses(runs) && runs.getAwaitedCount() > 0) {
                 return;
             }
             runs.setFreeCount(Integer.MAX_VALUE);
@@ -355,7 +354,8 @@ public final class GuardedStrategy implements Strategy {
     private void completeNextSize() {
         int size = enumeratedSize + 1;
         if (size > options.maxFaults()
-                || questions.isOpen(question -> question.equals(new Question.Prove(size)) || isFinalEnumeration(question))) {
+                || questions.isOpen(
+                        question -> question.equals(new Question.Prove(size)) || isFinalEnumeration(question))) {
             return;
         }
         if (determinedSize >= size) {
@@ -364,7 +364,8 @@ public final class GuardedStrategy implements Strategy {
             if (reportedSizes.get(size)) {
                 markEnumerated(size);
             } else {
-                questions.closeQuestions(open -> open.isOptional() && open.question().size() <= size);
+                questions.closeQuestions(
+                        open -> open.isOptional() && open.question().size() <= size);
                 questions.askQuestion(new Question.Enumerate(size, true, true, listingsBySize.get(size)));
             }
         } else if (size < gatheredSize && size > 0 && !planner.shouldList(size) && !expectsProbes) {
@@ -560,7 +561,7 @@ public final class GuardedStrategy implements Strategy {
         if (question instanceof Question.Gather
                 || question instanceof Question.Plan
                 || question instanceof Question.Listing) {
-            witnesses.addAnswer(answer);
+            witnesses.addAnswer(answer, question instanceof Question.Listing);
         }
         List<Fault> faults = answer.getFaultIdsList().stream().map(Fault::parse).toList();
         for (ProposedRun proposed : answer.getRunsList()) {
@@ -587,8 +588,11 @@ public final class GuardedStrategy implements Strategy {
             } else if (proposed.getHypothesisKeysCount() == 0) {
                 runs.offerProposal(run, proposed);
             } else if (unpackedWitnesses.addWitness(answer, proposed)) {
+                if (question instanceof Question.Listing) {
+                    witnesses.addListedWitness();
+                }
                 if (question instanceof Question.Listing && planner.shouldPack()) {
-                    runs.addSpareRun(run);
+                    runs.addSpareProposal(run, proposed);
                 } else {
                     runs.offerRun(run);
                 }

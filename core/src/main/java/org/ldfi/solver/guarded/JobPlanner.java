@@ -40,6 +40,9 @@ final class JobPlanner {
     /** The rest of a wave is left for confirmations and for workers that fail. */
     private static final double WAVE_SHARE = 0.96;
 
+    /** A round waits for its probes, so those of a tenth of the workers must find idle ones at once; journal/churn.md. */
+    private static final double PROBE_WAVE_SHARE = 0.85;
+
     private static final int MIN_WAVE_SIZE = 4;
 
     /** A costly proof waits for more runs than these, for at most so many rounds. */
@@ -336,7 +339,7 @@ final class JobPlanner {
         int share = context.getWorkerShare();
         int otherCount = Math.min(context.countOpenRuns() - awaitedCount, (int) (MAX_DISPLACED_SHARE * share));
         return shouldPack() && isRoundExpensive() && share >= PACKS_PER_ROUND
-                ? (int) (WAVE_SHARE * share) - otherCount
+                ? (int) ((shouldProbe() ? PROBE_WAVE_SHARE : WAVE_SHARE) * share) - otherCount
                 : Integer.MAX_VALUE;
     }
 
@@ -432,7 +435,8 @@ final class JobPlanner {
     }
 
     private int countRuleParts() {
-        // A wave waits for its plan. Further parts repeat some work, which pays if the plan is costly or is mostly searches.
+        // A wave waits for its plan. Further parts repeat some work, which pays if the plan is costly or is mostly
+        // searches.
         boolean delaysWave = isWave()
                 && !shouldProbe()
                 && (maxGatherWork > MIN_COSTLY_GATHER_WORK || lastRequiredCount < SLOW_SEARCH_DEFERRAL_COUNT / 2);
@@ -442,8 +446,13 @@ final class JobPlanner {
         if (waveSize == Integer.MAX_VALUE && isRoundExpensive() && shouldPack()) {
             maxCount = Math.min(maxCount, Math.max(1, countSlowPacks() / MIN_SLOW_PACKS_PER_PART));
         }
-        int partCount = Math.min(Math.min(options.workerCount(), maxCount), 1 + store.getStateCount() / STATES_PER_PART);
-        return delaysWave ? Math.min(partCount, 1 + waveSize / MIN_WAVE_SIZE) : partCount;
+        int partCount =
+                Math.min(Math.min(options.workerCount(), maxCount), 1 + store.getStateCount() / STATES_PER_PART);
+        return delaysWave
+                ? Math.min(
+                        partCount,
+                        1 + waveSize / MIN_WAVE_SIZE / options.seeds().size())
+                : partCount;
     }
 
     /** Returns the most packs of each seed in a round that is not planned as one wave. */
@@ -458,14 +467,18 @@ final class JobPlanner {
         boolean savesRounds = fillsOneWave && options.packing() == SearchOptions.Packing.AUTO;
         int maxCount = isRoundExpensive() ? countSlowPacks() : Integer.MAX_VALUE;
         int spreadCount = savesRounds
-                ? waveSize - Math.min(lastDeferredCount + context.countWaitingConfirmations(), (int) (MAX_DISPLACED_SHARE * waveSize))
+                ? waveSize
+                        - Math.min(lastDeferredCount + context.countWaitingConfirmations(), (int)
+                                (MAX_DISPLACED_SHARE * waveSize))
                 : Math.min(PACKS_PER_ROUND, maxCount / 2);
 
+        // Each job packs for each seed.
+        int divisor = fillsOneWave ? partCount * options.seeds().size() : partCount;
         return witnesses
                 .createPacking()
-                .setPackCount(spreadCount / partCount)
+                .setPackCount(spreadCount / divisor)
                 .setMinWitnessCount(savesRounds ? 1 : MIN_WITNESSES_PER_PACK)
-                .setMaxPackCount(fillsOneWave ? waveSize / partCount : Math.max(1, maxCount / partCount))
+                .setMaxPackCount(Math.max(1, (fillsOneWave ? waveSize : maxCount) / divisor))
                 .setSpeculates(fillsOneWave)
                 .setSearchDeferralCount(
                         (isRoundExpensive() ? SLOW_SEARCH_DEFERRAL_COUNT : SEARCH_DEFERRAL_COUNT) / partCount);

@@ -127,7 +127,8 @@ final class Packer {
         boolean isPacked = pack.faults.size() > pack.seed.faults().size()
                 || !retries.isEmpty()
                 || !workspace.isInScope(pack.faults, workspace.options.maxFaults());
-        long durationMs = job.getPacking().getSpeculates() ? predictDurationMs(workspace, pack) : 0;
+        boolean mayJoinWave = job.getPacking().getSpeculates() || (job.hasPacking() && job.getListsSets());
+        long durationMs = mayJoinWave ? predictDurationMs(workspace, pack) : 0;
         for (int request : workspace.incompleteRuns.listRequestsToRun(workspace, pack.classIndex, pack.faults)) {
             ProposedRun.Builder run = answer.addRun(workspace, request, pack.faults)
                     .setSize(pack.size)

@@ -24,6 +24,8 @@ final class RoundRuns {
     private static final double AWAITED_SHARE = 0.9;
     private static final double MAX_DELAYED_SHARE = 0.25;
 
+    private static final int SPARE_DIVISOR = 4;
+
     private final StrategyContext context;
     private final int number;
     private final Set<Experiment> awaitedRuns = new HashSet<>();
@@ -132,12 +134,23 @@ final class RoundRuns {
         }
     }
 
+    /** The same with what its job predicts about it. */
+    void addSpareProposal(Run run, ProposedRun proposal) {
+        proposals.put(run.experiment(), proposal);
+        addSpareRun(run);
+    }
+
     /** Gives the rest of the wave to the excess, the deferred and the spare runs in this order. Returns how many of the first two kinds did not fit. */
     int fillWave() {
         excessRuns.forEach(this::offerRun);
         deferredRuns.forEach(this::offerRun);
         if (maxCount < Integer.MAX_VALUE || count == 0) {
-            spareRuns.forEach(this::offerRun);
+            // Confirmations are needed, so they get most of the room.
+            int freeCount = maxCount - count;
+            spareRuns.stream()
+                    .limit(Math.max(
+                            0, Math.max(freeCount / SPARE_DIVISOR, freeCount - context.countWaitingConfirmations())))
+                    .forEach(this::offerRun);
         }
         return (int) Stream.concat(excessRuns.stream(), deferredRuns.stream())
                 .filter(run ->

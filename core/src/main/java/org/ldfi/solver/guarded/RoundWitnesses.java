@@ -27,10 +27,19 @@ final class RoundWitnesses {
         }
     }
 
-    void addAnswer(JobAnswer answer) {
+    /** @param isListing whether other jobs may find the same witnesses, so that {@link #addListedWitness} counts the required ones */
+    void addAnswer(JobAnswer answer, boolean isListing) {
         answer.getWitnessedHypothesesList().forEach(hypothesis -> hypothesisKeys.add(hypothesis.getKey()));
         count += answer.getCandidateCount() + answer.getProbedKeysCount() / 2;
-        requiredCount += answer.getRequiredCount() + answer.getProbedKeysCount() / 2;
+        requiredCount += isListing
+                ? answer.getRunsList().stream()
+                        .filter(run -> run.getHypothesisKeysCount() == 0)
+                        .count()
+                : answer.getRequiredCount() + answer.getProbedKeysCount() / 2;
+    }
+
+    void addListedWitness() {
+        requiredCount++;
     }
 
     void recordRun(ProposedRun run) {
