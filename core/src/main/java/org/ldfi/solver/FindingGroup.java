@@ -78,7 +78,7 @@ final class FindingGroup {
         return SAMPLE_ORDER.compare(samples.first(), sample) == 0;
     }
 
-    boolean wouldBeRepresentative(Sample sample) {
+    boolean isSmallerThanSamples(Sample sample) {
         return samples.isEmpty() || SAMPLE_ORDER.compare(sample, samples.first()) < 0;
     }
 

@@ -162,7 +162,7 @@ final class FindingTable {
         while (entries.hasNext()) {
             Map.Entry<String, Sample> entry = entries.next();
             FindingGroup group = groupsById.get(entry.getKey());
-            if (group == null || group.wouldBeRepresentative(entry.getValue())) {
+            if (group == null || group.isSmallerThanSamples(entry.getValue())) {
                 if (!requester.hasFreeRun()) {
                     continue;
                 }

@@ -17,7 +17,6 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
-import org.ldfi.solver.AuditExtension;
 import org.ldfi.solver.Handover;
 import org.ldfi.solver.ProofProgress;
 import org.ldfi.solver.Purpose;
@@ -50,13 +49,10 @@ public final class GuardedStrategy implements Strategy {
     private final FailureReporter reporter;
     private final FirstRuns firstRuns;
     private final OpenQuestions questions;
-    private final Map<Experiment, Integer> auditSizesByRun = new HashMap<>();
+    private final Audits audits;
 
     /** By size, the sets that are left to decide, if a listing has named them all. */
     private final Map<Integer, UndeterminedSets> listingsBySize = new HashMap<>();
-
-    /** The sizes whose early audit found too few sets that derive success. They are audited again once they are determined. */
-    private final BitSet shortAuditSizes = new BitSet();
 
     /** The sizes whose derived failing sets have all been reported at the current lineage version. */
     private final BitSet reportedSizes = new BitSet();
@@ -75,8 +71,6 @@ public final class GuardedStrategy implements Strategy {
     private int determinedSize = -1;
     /** Every minimal failing set up to this size has been reported. */
     private int enumeratedSize = -1;
-    /** The audits up to this size have been opened. */
-    private int auditedSize;
     /** The largest size that this round gathers witnesses for, and the largest that it has listed. */
     private int gatheredSize;
 
@@ -97,6 +91,7 @@ public final class GuardedStrategy implements Strategy {
         planner = new JobPlanner(options, context, store);
         listingScope = new ListingScope(store);
         questions = new OpenQuestions(question -> listingScope.restrictListing(planner.openBatch(question)));
+        audits = new Audits(options, context, questions);
         firstRuns = new FirstRuns(options, store, planner);
         reporter = new FailureReporter(options, context);
         runs = new RoundRuns(context, 1);
@@ -134,7 +129,7 @@ public final class GuardedStrategy implements Strategy {
         // A pack may simply be too large for the target to answer.
         boolean isTooLarge = judgement.outcome() == Outcome.MISSING_EVIDENCE
                 && experiment.faults().size() > options.maxFaults();
-        if (auditSizesByRun.remove(experiment) != null && judgement.outcome() != Outcome.PASS && !isTooLarge) {
+        if (audits.removeRun(experiment) && judgement.outcome() != Outcome.PASS && !isTooLarge) {
             fallBack("the audit ran [" + experiment.faults() + "], which derives success, and it did not pass");
         } else if (isAwaited) {
             lastRound = Math.max(lastRound, round);
@@ -195,11 +190,7 @@ public final class GuardedStrategy implements Strategy {
 
     @Override
     public int getCompleteSize() {
-        int size = Math.min(Math.min(enumeratedSize, auditedSize), questions.getSmallestAuditSize() - 1);
-        for (int auditSize : auditSizesByRun.values()) {
-            size = Math.min(size, auditSize - 1);
-        }
-        return state == RoundState.STOPPED ? -1 : size;
+        return state == RoundState.STOPPED ? -1 : Math.min(enumeratedSize, audits.getAuditedSize());
     }
 
     @Override
@@ -359,8 +350,8 @@ public final class GuardedStrategy implements Strategy {
             return;
         }
         if (determinedSize >= size) {
-            repeatShortAudit(size);
-            askForAudits(size);
+            audits.repeatShortAudit(size, determinedSize);
+            audits.openAudits(size, determinedSize);
             if (reportedSizes.get(size)) {
                 markEnumerated(size);
             } else {
@@ -373,28 +364,13 @@ public final class GuardedStrategy implements Strategy {
         }
     }
 
-    private void askForAudits(int size) {
-        while (auditedSize < size) {
-            auditedSize++;
-            askForAudit(auditedSize);
-        }
-    }
-
-    private void askForAudit(int size) {
-        boolean isEarly = size > determinedSize;
-        AuditExtension extension = size == options.maxFaults() ? context.chooseAuditExtension() : AuditExtension.NONE;
-        // A list of every set is complete only once none of them reaches a hypothesis.
-        shortAuditSizes.set(size, isEarly && !extension.equals(AuditExtension.NONE));
-        questions.askQuestion(new Question.Audit(size, isEarly, isEarly ? AuditExtension.NONE : extension));
-    }
-
     private void finishQuestion(OpenQuestion open) {
         Question question = open.question();
         JobBatch batch = open.batch();
         if (question instanceof Question.Enumerate enumeration) {
             finishEnumeration(enumeration, batch);
         } else if (question instanceof Question.Audit audit) {
-            finishAudit(audit, batch);
+            audits.finishAudit(audit, batch, determinedSize);
         } else if (question instanceof Question.Listing listing) {
             finishListing(listing, batch);
         } else if (question instanceof Question.Plan) {
@@ -415,19 +391,6 @@ public final class GuardedStrategy implements Strategy {
             // A derived failure whose subsets pass is minimal whatever else is open, so it need not wait.
             questions.askQuestion(
                     new Question.Enumerate(question.size(), question.size() == enumeratedSize + 1, false, null));
-        }
-    }
-
-    private void finishAudit(Question.Audit audit, JobBatch batch) {
-        if (audit.isEarly() && batch.getCandidateCount() < batch.getTemplate().getSampleCount()) {
-            shortAuditSizes.set(audit.size());
-            repeatShortAudit(audit.size());
-        }
-    }
-
-    private void repeatShortAudit(int size) {
-        if (shortAuditSizes.get(size) && size <= determinedSize) {
-            askForAudit(size);
         }
     }
 
@@ -479,7 +442,7 @@ public final class GuardedStrategy implements Strategy {
         }
         if (planner.isNearEnd(gatheredSize, witnesses.getRequiredCount())) {
             // The audit runs on the workers that the last rounds leave idle, and not in a round of its own.
-            askForAudits(gatheredSize);
+            audits.openAudits(gatheredSize, determinedSize);
         }
         if (needsRuns && runs.getAwaitedCount() > 0) {
             useIdleWorkers();
@@ -577,7 +540,7 @@ public final class GuardedStrategy implements Strategy {
                     proposed.getPacked() ? Purpose.PACK : Purpose.CANDIDATE,
                     Math.min(proposed.getSize(), options.maxFaults() + 1));
             if (question instanceof Question.Audit) {
-                auditSizesByRun.merge(experiment, question.size(), Math::min);
+                audits.addRun(experiment, question.size());
                 context.requestExperiment(
                         experiment, Purpose.AUDIT, planner.getAuditPriority(question.size()), runs.getNumber());
                 continue;
