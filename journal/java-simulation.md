@@ -102,6 +102,8 @@ The breaker case takes 613 experiments without jitter and 618 with it, for the s
 A crash is an event on the timeline of the breakers, so a handler that ran first sees it in the next pass. `crash-before` needs steps, so an empty span precedes each call and increment of a handler.
 Those spans changed neither the ids nor the experiment counts of Audible and Netflix, and `TwentyServicesTest` took 5.9 s with them and 6.3 s without, in one run each.
 
+Of 200 random programs with these faults, 199 equal the exhaustive search. Seed 149 gets no verdict: its overlapping handlers share a counter, which they see depth first, so the passes have no fixed point.
+
 ## Half of Filibuster's executions is below the limit
 
 Filibuster injects two exceptions and one to four statuses into each call: 38 single faults in Audible. These runs inject `crash`, `drop-request` and `error`, which are its two exceptions and one status, up to

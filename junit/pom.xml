@@ -23,6 +23,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>org.ldfi</groupId>
+      <artifactId>ldfi-core</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <!-- Only for SimulationCommand, which gets it from ldfi.jar. -->
       <groupId>org.ldfi</groupId>
       <artifactId>ldfi-targets</artifactId>

@@ -104,7 +104,7 @@ public final class SimulationTarget implements Target {
             }
         }
         throw new SimulationRun.InvalidUseError(
-                "the calls on a circuit breaker or a bulkhead have no stable order after "
+                "the mid-run crashes, or the calls on a circuit breaker or a bulkhead, have no stable order after "
                         + MAX_PASS_COUNT + " passes with the faults [" + experiment.faults()
                         + "]; overlapping handlers must not share other mutable objects or use Math.random");
     }

@@ -18,8 +18,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.api.LocalCampaign;
 import org.ldfi.api.LocalResult;
 import org.ldfi.lineage.EvidenceChecker;
@@ -84,6 +86,12 @@ class RandomProgramsTest {
                 .toList();
 
         assertExactSearch(target, 2, new FaultFilter(kinds, List.of(), List.of()), seed % 2 == 1 || seed % 3 == 0);
+    }
+
+    @Test
+    @ExpectedFailure
+    void midRunCrashOfOverlappingHandlersThatShareAnObjectGivesAVerdict() {
+        jitterZonesDelaysAndMidRunCrashesKeepTheSearchExact(149);
     }
 
     private static void assertExactSearch(SimulationTarget target, long seed, boolean mayHideState) {
