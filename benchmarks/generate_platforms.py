@@ -7,7 +7,7 @@ import math
 import random
 from functools import partial
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any, Callable, Iterable
 
 Step = dict[str, Any]
 OPTIONAL = {"error": "degraded", "timeout": "degraded", "unavailable": "degraded"}
@@ -420,17 +420,17 @@ def generate_mesh(name: str, seed: int, small: bool) -> dict[str, Any]:
     return min(candidates)[2]
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def write_meshes(description: str, names: Iterable[str], generate: Callable[[str, int, bool], dict[str, Any]]) -> None:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
-    for architecture in ARCHITECTURES:
+    for architecture in names:
         for is_small in (False, True):
             path = arguments.output_directory / f"{architecture}{'-small' * is_small}.yaml"
-            path.write_text(json.dumps(generate_mesh(architecture, arguments.seed, is_small), indent=1) + "\n")
+            path.write_text(json.dumps(generate(architecture, arguments.seed, is_small), indent=1) + "\n")
 
 
 if __name__ == "__main__":
-    main()
+    write_meshes(__doc__, ARCHITECTURES, generate_mesh)
