@@ -173,7 +173,12 @@ public final class SuccessorGuesser {
         int failure =
                 Arrays.stream(childResults).filter(this::isFailure).findFirst().orElse(-1);
         State usual = examplesByAnalogyKey.getOrDefault(sourceKey, state).getFirstSuccessor();
-        if (usual == null || (failure >= 0 && hasBranch)) {
+        // A state whose children have never succeeded follows a failure. Its first successor would start a further
+        // retry.
+        boolean recovers = failure < 0
+                && Arrays.stream(childResults)
+                        .noneMatch(result -> result == ResultTable.TRUE || result == ResultTable.FALSE);
+        if (usual == null || recovers || (failure >= 0 && hasBranch)) {
             int result = failure < 0 ? ResultTable.OK : failure;
             return new Guess(
                     new State(key, state.rule, new Action.End(results.getName(result), 0), NO_CHILDREN, result), key);

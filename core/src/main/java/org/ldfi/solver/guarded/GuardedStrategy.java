@@ -379,7 +379,7 @@ public final class GuardedStrategy implements Strategy {
             finishGathering();
         } else if (question instanceof Question.Gather) {
             if (witnesses.getCount() > 0) {
-                planner.recordGathering(batch, probeCount > roundProbeStart);
+                planner.recordGathering(batch, probeCount > roundProbeStart, witnesses.getRequiredCount());
             }
             finishGathering();
             if (witnesses.getCount() == 0) {

@@ -82,6 +82,9 @@ final class JobPlanner {
     /** In a wave, the work of a finished search includes that of its many parts' plans and packs. */
     private static final double WAVE_TRIAL_FACTOR = 1.5;
 
+    /** Where the plans alone cost this share of the trial, the searches would fail it, and a wave would have waited for that. */
+    private static final double PLAN_TRIAL_FACTOR = 0.4;
+
     /** About a CPU second. */
     private static final long MIN_COSTLY_GATHER_WORK = 5_000_000;
 
@@ -179,11 +182,12 @@ final class JobPlanner {
     }
 
     /** Records a finished {@link Question.Gather} that has found witnesses or probes. */
-    void recordGathering(JobBatch batch, boolean hasProbes) {
+    void recordGathering(JobBatch batch, boolean hasProbes, long requiredCount) {
         maxGatherWork = Math.max(maxGatherWork, batch.getWorkCount());
+        double waveFactor = requiredCount > SLOW_SEARCH_DEFERRAL_COUNT ? PLAN_TRIAL_FACTOR : WAVE_TRIAL_FACTOR;
         if (supportsFamilies
                 && !hasProbes
-                && batch.getWorkCount() > batch.getTemplate().getMaxTrialWork() * (isWave() ? WAVE_TRIAL_FACTOR : 1)) {
+                && batch.getWorkCount() > batch.getTemplate().getMaxTrialWork() * (isWave() ? waveFactor : 1)) {
             maxListedSize = options.maxFaults();
         }
         // The trial limits the searches of each round, which is all that matters beside slow experiments.
