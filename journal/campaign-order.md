@@ -55,7 +55,7 @@ No slot is held for a check between its rounds, so one with more rounds waits up
 
 ## Slots for a check's next round
 
-On real processes, with 200 slots and a night that fills them, a check of playback.yaml without probes took 185 to 214 s in a burst of three, and 253 to over 319 s in a burst of five.
+On real processes, with 200 slots and a night that fills them, a check of playback.yaml without probes took 185 to 214 s in a burst of three, and 253 to over 319 s in a burst of five, on three cores that other work shared.
 The reservation for short campaigns ends after 33 experiments, and each night campaign below its equal share may take the reserved slots. A model with 200 slots and checks of four or five rounds gives these mean
 times. The night's experiments end either all together or evenly spread.
 

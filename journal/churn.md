@@ -57,3 +57,22 @@ extended and counter cases with a sixth of their experiments delayed equal the o
 | The search's end | The 34.9 s above. |
 | The campaign's start | Simpler, but a stale machine that joined an hour before the end would go unnoticed. Not built. |
 | **The start of the last counted experiment** | Chosen: 2.3 s on both kinds of target. An idle worker that joined earlier has had the time of one experiment. |
+
+## A round that loses probes
+
+Killing the leader and 20 workers and stalling 10 cost 28% with probes. A simulated clock, on which 15% of the running experiments were lost at 100 s, showed two causes. The wave left 8 workers idle, so most of the 26 lost
+probes started only when the killed workers had returned. And a sixth round of two experiments followed, which runs without faults also have at times.
+
+| option | the round ends later by |
+| --- | --- |
+| A wave takes 96% of the workers | 35 s |
+| **A wave with probes takes 85%** | 24 s. Without faults the campaign had the same five rounds of probes with 657 experiments instead of 714, and then a sixth of two confirmations. One run each. |
+| Each probe runs twice | Not built. Both copies of 2 in 100 probes would be lost, and the round waits for those. |
+| The round does not wait for lost probes | Not built. What they show is planned a whole round later, which costs 40 s if it lies on the longest chain. |
+
+24 s is the limit for that moment: the 21 s that the lost probes had run, and the time to miss them. It is 11% of the campaign, and between 2% and 21% at other moments. So 10% at any moment needs about three copies of each probe.
+
+## Departures on real processes
+
+`main-with-departures` with k=2 ran on 10 worker processes of 20 slots, on three overloaded cores. After SIGTERM to three of them, `min_workers` went from 10 to 7, and the campaign gave the expected answer with no operator.
+With k=3 and probes, on 200 worker processes and 64 cores at 89aa4e7e, it gave the expected answer after 319 s.

@@ -41,6 +41,17 @@ I expected the copy to dominate, but it was the replay. Appending to the files i
 path. `RejoinRule` is unchanged. What remains is the JVM's start, TLS, and one pass of MD5 over the snapshot, which decides whether the disk counts as intact.
 While the snapshot loads, the node refuses calls of workers and clients, which would otherwise wait for its lock.
 
+Release 0.5.0 then added a trial of upgrades from before 0.4.0 to every start, which read the whole log once more. It now runs only if another search version started the epoch, and the snapshot's digest
+is computed beside the start of TLS and gRPC. The two were measured only together, on three cores shared with two idle coordinators, with 117,000 results and a snapshot that was padded to 299 MB.
+
+| from the start of the process until it is active | times |
+| --- | --- |
+| Before | 5.0, 5.1 and 5.3 s |
+| After | 3.5, 3.5 and 3.8 s |
+
+That **misses 2 s**, and the log is no longer the cause. With a log of 35 MB, the command line and the configuration took 0.5 s, TLS and the channels 0.75 s, the two servers 0.3 s, the scan 0.3 s and the start of Ratis 0.95 s.
+A start loads 5,800 classes that the launcher's class archive lacks. An archive for nodes should remove most of that time. It was not built, because writing it would add several seconds to the first start of each release.
+
 ## Wrong first versions of the rule
 
 - *A majority of the others is enough.* With five coordinators the leader may be outside that majority, and still count a forgotten
