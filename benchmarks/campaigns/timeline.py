@@ -207,7 +207,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("logs", nargs="*", type=Path, metavar="LOG", help="the log files of one run, or their gzip")
     parser.add_argument("--slots", type=int, default=1, help="of each worker process; --workers of an embedded run")
-    parser.add_argument("--campaign", type=int, help="the one whose rounds are shown; default: the last to end")
+    parser.add_argument("--campaign", type=int, help="ignores the tasks of all other campaigns")
     parser.add_argument("--brief", action="store_true", help="omits the rounds, and sums the critical path by kind")
     parser.add_argument("--java-options", action="store_true", help="prints the options that make a JVM log")
     arguments = parser.parse_args()
@@ -215,21 +215,22 @@ def main() -> None:
         print(JAVA_OPTIONS)
         return
     events = read_events(arguments.logs)
-    tasks = build_tasks(events)
+    tasks = [task for task in build_tasks(events) if arguments.campaign in (None, task.campaign_id)]
     if not list_counted(tasks):
         parser.error("the logs have no counted task; they must include those of the leader and of the workers")
     origin_s, end_s = tasks[0].opened_s, max(task.closed_s or 0 for task in tasks)
     slot_count = arguments.slots * len({event.source for event in events if event.name in ("leased", "merged")})
     intervals = list_intervals(tasks, end_s, slot_count, arguments.slots)
+    events = [event for event in events if origin_s <= event.time_s <= end_s]
     print_totals(tasks, events, end_s - origin_s, slot_count)
     print_table("The slots' time:", SHARES, [format_shares(intervals, origin_s, end_s)])
-    print_hosts([event for event in events if origin_s <= event.time_s <= end_s])
+    print_hosts(events)
     tasks_by_campaign = defaultdict(list)
     for task in tasks:
         tasks_by_campaign[task.campaign_id].append(task)
     if len(tasks_by_campaign) > 1:
         print_campaigns(tasks_by_campaign, origin_s)
-    selected = tasks_by_campaign[arguments.campaign or list_critical_path(tasks)[-1][0].campaign_id]
+    selected = tasks_by_campaign[list_critical_path(tasks)[-1][0].campaign_id]
     if not arguments.brief:
         print_rounds(selected, intervals, origin_s)
     print_kinds(selected)
