@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import sys
@@ -68,9 +69,9 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def merge_options(case_options: str, extra_options: str) -> str:
-    """Each option of a case has one value, which the same option among `extra_options` replaces."""
-    words = case_options.split()
-    kept = [f"{name} {value}" for name, value in zip(words[::2], words[1::2]) if name not in extra_options.split()]
+    """An option among `extra_options` replaces the case's of the same name."""
+    options = re.split(r" (?=--)", case_options)
+    kept = [option for option in options if option.partition(" ")[0] not in extra_options.split()]
     return " ".join([*kept, extra_options])
 
 

@@ -6,6 +6,7 @@ import unittest
 from typing import Any
 
 from answers import find_outcome_errors, find_set_errors, parse_sets
+from measure import merge_options
 from summarize import RECORD_FORMAT_VERSION, compute_rate, print_runs
 
 EXPECTED_SETS = parse_sets("a\nb c\n")
@@ -49,3 +50,7 @@ class ChecksTest(unittest.TestCase):
     def test_a_rate_is_interpolated_between_samples(self) -> None:
         progress = [{"elapsed_ms": 10_000, "experiment_count": 100}, {"elapsed_ms": 20_000, "experiment_count": 400}]
         self.assertEqual(compute_rate(progress, 5, 15), 20)
+
+    def test_an_option_without_a_value_is_kept(self) -> None:
+        merged = merge_options("--no-probes --experiment-delay 36s --pack on", "--experiment-delay 2s")
+        self.assertEqual("--no-probes --pack on --experiment-delay 2s", merged)
