@@ -361,6 +361,9 @@ final class JobPlanner {
                 .setWorkPerSet(WORK_PER_SET)
                 .setLineageVersion(store.getVersion())
                 .setRandomSeed(Keys.combine(options.seeds().get(0), batchCount++));
+        if (isRoundExpensive() && options.seeds().size() > 1) {
+            template.setDomains(Parts.createPart(0, Math.min(options.seeds().size(), options.workerCount())));
+        }
         if (question instanceof Question.Enumerate enumeration) {
             return openEnumeration(enumeration, template.setKind(JobKind.ENUMERATE));
         }

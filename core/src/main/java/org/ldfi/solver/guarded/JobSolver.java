@@ -29,7 +29,7 @@ final class JobSolver {
         random = new SplittableRandom(job.getRandomSeed());
     }
 
-    /** Solves the job for the domain of its subproblem or, if it has none, for each domain. */
+    /** Solves the job for the domain of its subproblem or, if it has none, for each of its domains. */
     JobAnswer solveDomains(List<Lineage.Domain> domains, WorkspacePool workspaces) {
 
         try {
@@ -43,7 +43,9 @@ final class JobSolver {
                     workspaces.releaseWorkspace(workspace);
                 }
             } else {
-                domains.forEach(domain -> solveDomain(workspaces.createWorkspace(domain), domains.size()));
+                domains.stream()
+                        .filter(domain -> !job.hasDomains() || Parts.contains(job.getDomains(), domain.index()))
+                        .forEach(domain -> solveDomain(workspaces.createWorkspace(domain), domains.size()));
             }
         } catch (ContractViolationException exception) {
             answer.message.setContractViolation(String.valueOf(exception.getMessage()));

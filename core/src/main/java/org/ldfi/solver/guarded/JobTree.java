@@ -41,14 +41,14 @@ final class JobTree {
     private final LongSet witnessedKeys;
     private @Nullable DeferredFamilies deferredFamilies;
 
-    /** Opens {@code partCount} jobs that divide the rules, the rechecked sets, or the samples of an audit. */
+    /** Opens {@code partCount} jobs that divide the rules, the rechecked sets, or the samples of an audit, for each part of the domains. */
     JobTree(StrategyContext context, Job template, int partCount) {
         this.context = context;
         this.template = template;
         witnessedKeys = new LongLinkedOpenHashSet(template.getWitnessedKeysList());
         for (int index = 0; index < partCount; index++) {
             Part part = Parts.createPart(index, partCount);
-            openJob(template.toBuilder()
+            openRootJobs(template.toBuilder()
                     // Each job that rechecks sets must propose witnesses for all rules.
                     .setRules(template.getRechecks() ? Parts.createPart(0, 1) : part)
                     .clearRecheckedLists()
@@ -59,6 +59,16 @@ final class JobTree {
                     .setSampleCount((template.getSampleCount() + index) / partCount)
                     .setRandomSeed(Keys.combine(template.getRandomSeed(), index))
                     .build());
+        }
+    }
+
+    private void openRootJobs(Job job) {
+        if (!job.hasDomains()) {
+            openJob(job);
+        }
+        int count = job.getDomains().getCount();
+        for (int index = 0; index < count; index++) {
+            openJob(job.toBuilder().setDomains(Parts.createPart(index, count)).build());
         }
     }
 
@@ -173,7 +183,7 @@ final class JobTree {
     private static double getShare(Job job) {
         return job.hasSubproblem()
                 ? job.getSubproblem().getShare()
-                : 1.0 / job.getRules().getCount();
+                : 1.0 / job.getRules().getCount() / Math.max(1, job.getDomains().getCount());
     }
 
     private void openJob(Job job) {
