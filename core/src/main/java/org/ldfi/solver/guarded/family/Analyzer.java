@@ -23,6 +23,12 @@ final class Analyzer {
     /** With more windows that leave a test undecided, only those that the goal depends on are narrowed. */
     private static final int MAX_UNSELECTED_WINDOW_COUNT = 32;
 
+    /** With at most this many windows, a cover costs little more than an analysis without one, and it restricts the regions. */
+    private static final int FEW_WINDOW_COUNT = 4;
+
+    /** A pass opens this many windows, or as many as are open. A few usually show that a family is undecided. */
+    private static final int MIN_NEW_WINDOW_COUNT = 24;
+
     final Evaluator evaluator;
     final CounterBounds counterBounds;
     final AttributeRanking attributeRanking;
@@ -90,33 +96,67 @@ final class Analyzer {
     }
 
     /**
-     * Returns those of {@code windows} that can open, starting from none. Narrowing starts from all, and keeps windows that only open
-     * each other, as budgets do when each exhausted one causes the retries that exhaust the next.
+     * As {@link #analyzeFactors}, for {@code bounds} that are those of far more sets. It starts from no window, and opens those that the last pass
+     * reaches until they hold. Narrowing would start from all, and keep windows that only open each other, as budgets do when each exhausted one
+     * causes the retries that exhaust the next.
      *
-     * <p>Until a real run reaches its first threshold outside the result, the last evaluation covers it, so that threshold would be in
-     * the result. The rest of that evaluation's run need not be real, so it may reach a hypothesis even if no real run does.
+     * <p>Until a real run has its first true test outside the windows, the last pass covers it, so that pass would widen them. The rest of that
+     * pass's run need not be real, so it may reach a hypothesis even if no real run does.
+     *
+     * <p>A wider window removes no run. So once some runs reach the goal and others do not, the result is returned although it is no
+     * {@linkplain Analysis#isCover cover}. That spares an undecided family its costliest passes.
      */
-    Windows findReachableWindows(List<Family.Factor> factors, BitSet classes, Windows windows) {
-        Regions regions = selectInputs(factors, classes, false);
+    Analysis analyzeFromNoWindow(List<Family.Factor> factors, BitSet classes, Windows bounds) {
+        if (bounds.size() == 0) {
+            return analyzeFactors(factors, classes, bounds, true);
+        }
+        boolean hasOpenPool = Family.hasOpenPool(factors);
+        Analysis analysis;
         boolean wasDetermined = evaluator.isDetermined;
         evaluator.selectHypotheses(false, evaluator.sought);
         try {
-            IntPredicate isReachable = threshold -> false;
-            Windows reachable = windows.selectThresholds(isReachable);
-            int previousCount = -1;
-            while (previousCount < reachable.size() && reachable.size() < windows.size()) {
-                previousCount = reachable.size();
-                int table = evaluator.evaluateRoot(regions, reachable);
-                IntArrayList slots = new IntArrayList();
-                for (int index = 0; index < graph.getSlotCount(table); index++) {
-                    slots.add(graph.getSlot(table, index));
-                }
-                isReachable = isReachable.or(maxCounts.findReachableThresholds(slots));
-                reachable = windows.selectThresholds(isReachable);
-            }
-            return reachable;
+            analysis = widenWindows(factors, selectInputs(factors, classes, false), bounds);
         } finally {
             evaluator.selectHypotheses(wasDetermined, evaluator.sought);
+        }
+        return analysis.isCover()
+                        && analysis.mayReachGoal()
+                        && !(hasOpenPool && analysis.windows().size() > FEW_WINDOW_COUNT)
+                ? analyzeFactors(factors, classes, analysis.windows(), true)
+                : analysis;
+    }
+
+    private Analysis widenWindows(List<Family.Factor> factors, Regions regions, Windows bounds) {
+        IntPredicate isFinal =
+                threshold -> evaluator.program.thresholds.get(threshold).isFinal();
+        Windows windows = bounds.selectThresholds(isFinal);
+        int finalCount = windows.size();
+        for (int pass = 1; ; pass++) {
+            Analysis analysis = evaluateOnce(factors, regions, windows);
+            boolean isUndecided = analysis.mayReachGoal()
+                    && (Family.hasOpenPool(factors)
+                            || (!analysis.otherSlots().isEmpty() && Family.hasSeveralAttempts(factors)));
+            if (isUndecided && windows.size() - finalCount > FEW_WINDOW_COUNT) {
+                return analysis.withoutCover();
+            }
+            int table = evaluator.evaluateRoot(regions, windows);
+            IntArrayList slots = new IntArrayList();
+            for (int index = 0; index < graph.getSlotCount(table); index++) {
+                slots.add(graph.getSlot(table, index));
+            }
+            Windows reachable =
+                    bounds.selectThresholds(isFinal.negate().and(maxCounts.findReachableThresholds(slots, true)));
+            if (isUndecided && reachable.size() > FEW_WINDOW_COUNT) {
+                return analysis.withoutCover();
+            }
+            Windows widened = pass < MAX_PASS_COUNT
+                    ? counterBounds.widenWindows(
+                            windows, reachable, slots, Math.max(MIN_NEW_WINDOW_COUNT, windows.size()))
+                    : bounds;
+            if (widened.hasSameFields(windows)) {
+                return analysis;
+            }
+            windows = widened;
         }
     }
 
@@ -136,13 +176,14 @@ final class Analyzer {
                         .add(slot);
             }
         }
-        return new Analysis(factors, regions, windows, orderCheck.metThresholds, goalSlots, otherSlots, partialSlots);
+        return new Analysis(
+                factors, regions, windows, true, orderCheck.metThresholds, goalSlots, otherSlots, partialSlots);
     }
 
     private Windows narrowWindows(Analysis analysis, IntList coveringSlots, boolean narrowsAll) {
         Windows windows = analysis.windows();
         if (windows.size() > MAX_UNCOUNTED_WINDOW_COUNT) {
-            windows = windows.selectThresholds(maxCounts.findReachableThresholds(coveringSlots));
+            windows = windows.selectThresholds(maxCounts.findReachableThresholds(coveringSlots, false));
             if (windows.size() < MAX_REMAINING_SHARE * analysis.windows().size()) {
                 return windows;
             }

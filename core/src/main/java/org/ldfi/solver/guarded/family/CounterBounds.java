@@ -70,6 +70,33 @@ final class CounterBounds {
         return new Windows(Arrays.copyOf(fields, count));
     }
 
+    /**
+     * Returns {@code windows} with those of {@code bounds} that the runs of {@code roots} need, of which at most {@code maxNewCount} are new. The
+     * windows that it changes never close.
+     */
+    Windows widenWindows(Windows windows, Windows bounds, IntList roots, int maxNewCount) {
+        IntArrayList fields = new IntArrayList(windows.fields());
+        int[] needed = bounds.fields().clone();
+        int start = 0;
+        for (int index = 0; index < needed.length; index += Windows.FIELD_COUNT) {
+            while (start < fields.size() && fields.getInt(start) < needed[index]) {
+                start += Windows.FIELD_COUNT;
+            }
+            boolean isOpen = start < fields.size() && fields.getInt(start) == needed[index];
+            boolean mayOpen = fields.size() / Windows.FIELD_COUNT < windows.size() + maxNewCount;
+            if ((isOpen || mayOpen) && narrowWindow(needed, index, roots)) {
+                needed[index + Windows.LATEST_MS] = NEVER;
+                if (!isOpen) {
+                    fields.addElements(start, needed, index, Windows.FIELD_COUNT);
+                } else if (needed[index + Windows.DEPTH] != fields.getInt(start + Windows.DEPTH)
+                        || needed[index + Windows.EARLIEST_MS] < fields.getInt(start + Windows.EARLIEST_MS)) {
+                    fields.setElements(start, needed, index, Windows.FIELD_COUNT);
+                }
+            }
+        }
+        return new Windows(fields.toIntArray());
+    }
+
     /** Returns false if no run reaches the threshold. */
     private boolean narrowWindow(int[] fields, int start, IntList roots) {
         selectThreshold(fields[start + Windows.THRESHOLD]);

@@ -9,7 +9,7 @@ import org.ldfi.lineage.graph.Keys;
  * The fault sets that have a given number of faults from each of some disjoint factors, for some request classes.
  *
  * @param windows hold for each of these sets, and for those that lack some faults of a factor which is not fixed
- * @param hasNewPools whether the windows are those of larger pools, so that many of them may close
+ * @param hasNewPools whether the windows are those of larger pools or of all sets, so that many of them may close
  * @param sampleClass a class for which an enclosing family was undecided, or -1
  * @param needsAllFactors whether an enclosing family passed for {@code sampleClass} without any one of its factors
  * @param conflicts the known products that some set may still contain
@@ -49,7 +49,16 @@ record Family(
     }
 
     boolean hasOpenPool() {
+        return hasOpenPool(factors);
+    }
+
+    static boolean hasOpenPool(List<Factor> factors) {
         return factors.stream().anyMatch(factor -> factor.isPool() && !factor.isFixed());
+    }
+
+    /** Returns whether the sets differ in more than the kind of the fault on some attempts. */
+    static boolean hasSeveralAttempts(List<Factor> factors) {
+        return factors.stream().anyMatch(factor -> factor.isPool() ? !factor.isFixed() : !factor.faults.hasOneAttempt);
     }
 
     Family withClasses(BitSet newClasses) {

@@ -81,7 +81,9 @@ final class FamilyDivider {
             List<Factor> factors = new ArrayList<>(smallest.factors());
             factors.remove(candidate);
             if ((open.size() > 1 || !open.contains(candidate)) && !memo.havePassed(factors)) {
-                Analysis subfamily = analyzer.analyzeFactors(factors, classes, smallest.windows(), false);
+                Analysis subfamily = smallest.isCover() && !Family.hasOpenPool(smallest.factors())
+                        ? analyzer.analyzeFactors(factors, classes, smallest.windows(), false)
+                        : analyzer.analyzeFromNoWindow(factors, classes, family.windows());
                 if (subfamily.mayReachGoal()) {
                     smallest = subfamily;
                     open.remove(candidate);

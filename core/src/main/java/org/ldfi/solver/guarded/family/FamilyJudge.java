@@ -21,7 +21,10 @@ final class FamilyJudge {
     Decision decideFamily(Family family, BitSet classes, Analysis analysis) {
         if (!analysis.mayReachGoal()) {
             return analyzer.listDeferredSlots(analysis).isEmpty() ? new Decision.Pass() : new Decision.Deferral();
-        } else if (analyzer.seeksHypotheses || !analysis.otherSlots().isEmpty() || !isProduct(family)) {
+        } else if (analyzer.seeksHypotheses
+                || !analysis.isCover()
+                || !analysis.otherSlots().isEmpty()
+                || !isProduct(family)) {
             return new Decision.Undecided(analysis);
         }
         Analysis failing = analysis;

@@ -76,11 +76,14 @@ final class FamilyVisit {
             analyzer.evaluator.clearTables();
         }
         boolean isLastCell = cells.isEmpty();
-        Analysis analysis = analyzeCell(cell, isLastCell && family.hasNewPools());
-        if (isLastCell) {
-            family = family.withWindows(analysis.windows());
+        // The goal can depend on a window in a way that no tracer sees. Halving would then go on to single classes, so
+        // halves narrow all windows.
+        Analysis analysis = analyzeClasses(cell.classes, cell.windows, cell.ranking != null);
+        Windows windows = analysis.isCover() ? analysis.windows() : cell.windows;
+        if (isLastCell && analysis.isCover()) {
+            family = family.withWindows(windows);
         }
-        if (isLastCell && analysis.mayReachGoal()) {
+        if (isLastCell && analysis.isCover() && analysis.mayReachGoal()) {
             Family restricted = divider.restrictToGoal(family, analysis);
             if (!restricted.factors().equals(family.factors())) {
                 return List.of(restricted);
@@ -95,24 +98,18 @@ final class FamilyVisit {
         } else if (decision instanceof Decision.Division division) {
             return division.parts();
         } else if (program.hasOpenAttribute(cell.classes)) {
-            return halveCell(cell.classes, analysis.windows(), decision);
+            return halveCell(cell.classes, windows, decision);
         } else if (!hasSeveralAttempts()) {
             decision = judge.decideFamily(
-                    family,
-                    cell.classes,
-                    analyzer.analyzeFactors(family.factors(), cell.classes, analysis.windows(), true));
+                    family, cell.classes, analyzer.analyzeFactors(family.factors(), cell.classes, windows, true));
         }
         return recordDecision(decision, cell.classes) ? null : divideFaults(decision, cell.classes);
     }
 
-    /** The goal can depend on a window in a way that no tracer sees. Halving would then go on to single classes, so halves narrow all windows. */
-    private Analysis analyzeCell(Cell cell, boolean hasNewPools) {
-        List<Family.Factor> factors = family.factors();
-        return analyzer.analyzeFactors(
-                factors,
-                cell.classes,
-                hasNewPools ? analyzer.findReachableWindows(factors, cell.classes, cell.windows) : cell.windows,
-                cell.ranking != null || (hasNewPools && !family.hasOpenPool()));
+    private Analysis analyzeClasses(BitSet classes, Windows windows, boolean narrowsAll) {
+        return family.hasNewPools() || family.hasOpenPool()
+                ? analyzer.analyzeFromNoWindow(family.factors(), classes, windows)
+                : analyzer.analyzeFactors(family.factors(), classes, windows, narrowsAll);
     }
 
     /** Divides the faults instead, and returns their parts, if a sample of the undecided {@code classes} is undecided too. */
@@ -122,11 +119,7 @@ final class FamilyVisit {
         if (hasSeveralAttempts()) {
             BitSet sample = ClassSets.ofClass(
                     ranking == null ? family.sampleClass() : chooseSample(classes, ranking.attributes()));
-            Decision sampleDecision = judge.decideFamily(
-                    family,
-                    sample,
-                    analyzer.analyzeFactors(
-                            family.factors(), sample, windows, family.needsAllFactors() && family.hasOpenPool()));
+            Decision sampleDecision = judge.decideFamily(family, sample, analyzeClasses(sample, windows, false));
             if (!recordDecision(sampleDecision, sample)) {
                 return divideFaults(sampleDecision, sample);
             }
@@ -177,8 +170,7 @@ final class FamilyVisit {
     }
 
     private boolean hasSeveralAttempts() {
-        return family.hasOpenPool()
-                || family.factors().stream().anyMatch(factor -> !factor.isPool() && !factor.faults().hasOneAttempt);
+        return Family.hasSeveralAttempts(family.factors());
     }
 
     /** Returns a class for which the most important attribute tests are true. */

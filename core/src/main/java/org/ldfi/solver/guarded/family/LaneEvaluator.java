@@ -65,7 +65,7 @@ final class LaneEvaluator {
         counters = new LaneCounters(program, arrays);
         sharedFaults = new ActiveFaults(program);
         merger = new LaneAdditions.Merger(program.shapesByCounter.length);
-        runsByInputs = new LaneCache<>(maxSize / 4 / INTS_PER_RUN);
+        runsByInputs = new LaneCache<>(maxSize / 16 / INTS_PER_RUN);
         leaves = new LaneRun[program.shapes.length];
     }
 

@@ -40,8 +40,12 @@ final class MaxCounts {
         spare = new int[sum.length];
     }
 
-    /** Returns whether some run of {@code roots} may reach a threshold. */
-    IntPredicate findReachableThresholds(IntList roots) {
+    /**
+     * Returns whether some run of {@code roots} may reach a threshold.
+     *
+     * @param areTestsFalse whether the threshold's tests were false in the evaluation, so that it needs its {@linkplain OpeningCounts opening count}
+     */
+    IntPredicate findReachableThresholds(IntList roots, boolean areTestsFalse) {
         operandVectors.clear();
         int[] counts = new int[sum.length];
         for (int root : roots) {
@@ -53,7 +57,8 @@ final class MaxCounts {
         }
         return index -> {
             Threshold threshold = program.thresholds.get(index);
-            return counts[threshold.counterIndex()] >= Math.min(threshold.atLeast(), MAX_COUNT);
+            return counts[threshold.counterIndex()]
+                    >= Math.min(areTestsFalse ? program.openingCounts[index] : threshold.atLeast(), MAX_COUNT);
         };
     }
 

@@ -61,6 +61,9 @@ public final class Program {
     /** The counters that have a test for zero. */
     final BitSet guardedCounters = new BitSet();
 
+    /** By threshold; see {@link OpeningCounts}. */
+    final int[] openingCounts;
+
     private final boolean[] isFailureByResult;
     private final long[] keysByResult;
 
@@ -99,6 +102,7 @@ public final class Program {
         }
         keysByResult = new long[results.size()];
         Arrays.setAll(keysByResult, result -> Keys.hashText(results.getName(result)));
+        openingCounts = OpeningCounts.computeCounts(shapes, thresholds, keysByResult[ResultTable.FALSE]);
         sharedFaults = new SharedFaults(graph, filter, maxCrashes, compiler);
         pathFaults = new PathFaults(root.shape(), compiler.names, filter, trueClasses, getAllClasses());
         crashPoints = new CrashPoints(compiler, filter, sharedFaults, pathFaults);

@@ -21,9 +21,6 @@ final class SetEnumerator {
     /** A family with at most this many sets is always enumerated. Deriving that many also updates the estimate for a larger one. */
     private static final int SAMPLE_SET_COUNT = 4;
 
-    /** A region may have this many faults for each one that a run reaches. */
-    private static final int MAX_FAULTS_PER_REACHED_FAULT = 8;
-
     /** The weight of each derivation in {@link #setWork}. */
     private static final double SET_WEIGHT = 1.0 / 16;
 
@@ -97,13 +94,21 @@ final class SetEnumerator {
         for (Factor factor : factors.subList(0, factors.size() - 1)) {
             setsPerCandidate *= countCombinations(factor.faults().size, factor.count());
         }
-        double minCandidateCount = last.faults().size / (last.isPool() ? 1 : MAX_FAULTS_PER_REACHED_FAULT);
-        if (!isAffordable(setsPerCandidate * Math.max(1, minCandidateCount), maxWork)) {
+        // Most faults of a large region are below retries that no run makes.
+        double minCandidateCount = last.isPool() ? last.faults().size : Math.sqrt(last.faults().size);
+        if (!isAffordable(setsPerCandidate * minCandidateCount, maxWork)) {
             return false;
         }
         List<Prefix> prefixes = new ArrayList<>();
         listPrefixes(factors, 0, factors.get(0), new ArrayList<>(), prefixes);
         LaneMask lanes = LaneMask.ofClasses(family.classes(), evaluator.arrays.laneCount);
+        if (!last.isPool() && !prefixes.isEmpty() && !isAffordable(setsPerCandidate * last.faults().size, maxWork)) {
+            double maxCount = maxWork / setWork / setsPerCandidate;
+            if (countReachedFaults(deriveRun(prefixes.get(0).chosen, lanes), last.faults(), lanes, maxCount)
+                    > maxCount) {
+                return false;
+            }
+        }
         for (int index = 0; index < prefixes.size(); index++) {
             List<FaultTrie> candidates = listCandidates(prefixes.get(index), lanes);
             double setCount = index == 0 ? setsPerCandidate * candidates.size() : 0;
@@ -151,6 +156,21 @@ final class SetEnumerator {
                         ? prefix.candidates
                         : findReachedFaults(run, prefix.candidates, lanes))
                 .listSingletons();
+    }
+
+    /** Returns about the size of {@link #findReachedFaults}, or any number above {@code maxCount}. */
+    private static int countReachedFaults(LaneRun run, FaultTrie faults, LaneMask lanes, double maxCount) {
+        int count = 0;
+        for (Step step = run.steps; step != null && count <= maxCount; step = step.previous()) {
+            Shape shape = step.shape();
+            if (faults.hashChildren(shape.nameMask) != 0
+                    && !lanes.intersect(step.lanes()).isEmpty()) {
+                FaultTrie inner = shape.kind == Shape.Kind.RPC ? faults.getChild(shape.subject) : faults;
+                count += shape.kind == Shape.Kind.RPC ? Integer.bitCount(inner.bits) : 0;
+                count += countReachedFaults(step.run(), inner, lanes, maxCount - count);
+            }
+        }
+        return count;
     }
 
     /** Returns those of {@code faults}, which are relative to the enclosing handler, whose attempts {@code lanes} make in {@code run}. */

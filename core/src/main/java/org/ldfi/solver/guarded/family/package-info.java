@@ -11,7 +11,8 @@
  * <ol>
  *   <li>It divides the family until none of its sets contains a failing set of a smaller size.
  *   <li>It gives each span a range of durations for each result and each number of faults in each region.
- *   <li>It gives each counter threshold a window of times at which it may be reached. A window mixes the times of all
+ *   <li>It gives each counter threshold a window of times at which it may be reached. It opens them from none, and
+ *       stops once the family is undecided. A window mixes the times of all
  *       runs, so further checks compare a test with the additions of the same run.
  *   <li>It reports a product if every set fails with one cause. The failure tracer runs on a trace without the
  *       children that it does not read, so a change to what it reads needs a matching change here.
