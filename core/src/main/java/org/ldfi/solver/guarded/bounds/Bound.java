@@ -203,12 +203,11 @@ public final class Bound {
         return bound;
     }
 
-    /** Lets the requests of {@code other} have these runs too. */
-    void addRequests(Bound other) {
-        requests = requests == null || other.requests == null ? null : Bits.union(requests, other.requests);
+    int countRequests() {
+        return requests == null ? Integer.MAX_VALUE : Bits.countCommon(requests, requests);
     }
 
-    /** Returns whether this bound covers every run of {@code other}, which is in the same chain, once it has their {@link #requests}. */
+    /** Returns whether this bound covers every run of {@code other}, which is in the same chain. */
     boolean covers(Bound other) {
         return pathFaultCount <= other.pathFaultCount
                 && sharedCount <= other.sharedCount
@@ -216,6 +215,7 @@ public final class Bound {
                 && (minMs <= other.minMs || isUndetermined())
                 && maxMs >= other.maxMs
                 && (sharedCount == 0 || Bits.containsAll(sharedFaults, other.sharedFaults))
+                && (requests == null || (other.requests != null && Bits.containsAll(requests, other.requests)))
                 && pressure.covers(other.pressure)
                 && (events == null || events.covers(Objects.requireNonNull(other.events)));
     }

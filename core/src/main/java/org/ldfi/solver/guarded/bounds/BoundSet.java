@@ -77,7 +77,7 @@ final class BoundSet {
             for (Bound bound = chains[index]; bound != null; bound = bound.next) {
                 // Merging can make two bounds equal. A covered bound is unlinked, so that it cannot remove its own
                 // cover.
-                if (!mergeIntoCover(chains[index], bound)) {
+                if (!isCovered(chains[index], bound)) {
                     bounds[count++] = bound;
                     previous = bound;
                 } else if (previous == null) {
@@ -154,7 +154,6 @@ final class BoundSet {
             if (isMergeable(bound, other)) {
                 sameCost = other;
             } else if (isRedundant(bound, other)) {
-                other.addRequests(bound);
                 return;
             }
         }
@@ -170,8 +169,12 @@ final class BoundSet {
         if (!isNew && target.events != null && !target.events.covers(Objects.requireNonNull(bound.events))) {
             target.events = target.events.widen(Objects.requireNonNull(bound.events));
         }
-        boolean replacesWitness = isNew || hasBetterWitness(bound, target);
-        target.addRequests(bound);
+        // The branches of a group stand for each other. Those that most requests start are likeliest to run with the rest.
+        int requestOrder = parallel && bound.assumedCount == target.assumedCount ? Integer.compare(bound.countRequests(), target.countRequests()) : 0;
+        boolean replacesWitness = isNew || requestOrder > 0 || (requestOrder == 0 && hasBetterWitness(bound, target));
+        target.requests = target.requests == null || bound.requests == null
+                ? null
+                : Bits.union(target.requests, bound.requests);
         target.hasBlockedAttempt |= bound.hasBlockedAttempt;
         target.pressure = target.pressure.widen(bound.pressure);
         if (replacesWitness) {
@@ -237,11 +240,9 @@ final class BoundSet {
         return other.assumedCount <= bound.assumedCount && other.covers(bound);
     }
 
-    /** Returns whether another bound of {@code chain} covers {@code bound}, and has taken its requests. */
-    private static boolean mergeIntoCover(Bound chain, Bound bound) {
+    private static boolean isCovered(Bound chain, Bound bound) {
         for (Bound other = chain; other != null; other = other.next) {
             if (other != bound && isRedundant(bound, other)) {
-                other.addRequests(bound);
                 return true;
             }
         }
