@@ -296,16 +296,20 @@ public final class GuardedStrategy implements Strategy {
             // The listing leaves out the supersets of its sets.
             return;
         }
-        boolean mayProve = size == determinedSize + 1 && !witnesses.hasWitnessWithin(size);
+        boolean isProof = size == determinedSize + 1;
+        boolean mayProve = isProof && !witnesses.hasWitnessWithin(size);
         // With cheap experiments, the open runs make the proof of a further size cheaper at no cost.
         boolean provesNow = mayProve
                 && (listedSize <= 0 || runs.getAwaitedCount() == 0)
                 && size <= gatheredSize
                 && planner.shouldProveNow(size, runs.getAwaitedCount());
         if (isListable
-                && (provesNow || planner.shouldListAhead(size, witnesses.getRequiredCount(), runs.getAwaitedCount()))) {
+                && (provesNow || planner.shouldListAhead(size, isProof, witnesses.getRequiredCount(), runs.getAwaitedCount()))) {
             gatheredSize = Math.max(gatheredSize, size);
-            askForListing(size, mayProve ? List.of() : witnesses.listHypothesisKeys());
+            if (!mayProve) {
+                unpackedWitnesses.markWitnessed(witnesses.listHypothesisKeys());
+            }
+            askForListing(size, isProof ? List.of() : witnesses.listHypothesisKeys());
         } else if (unpackedWitnesses.size() > 0 && planner.shouldPack()) {
             askForRuns(new Question.Pack(gatheredSize, unpackedWitnesses));
         } else {

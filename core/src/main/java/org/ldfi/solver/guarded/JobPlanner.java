@@ -79,6 +79,8 @@ final class JobPlanner {
     /** About 8 CPU seconds: what the searches with the bounds may spend on one question, if the family search can replace them. */
     private static final long MAX_TRIAL_WORK = 40_000_000;
 
+    private static final int PROBED_TRIAL_DIVISOR = 4;
+
     /** In a wave, the work of a finished search includes that of its many parts' plans and packs. */
     private static final double WAVE_TRIAL_FACTOR = 1.5;
 
@@ -124,7 +126,7 @@ final class JobPlanner {
     /** Whether the family search applies. Without it a listing derives every set. */
     private boolean supportsFamilies;
 
-    /** By size, the work of the last listing. */
+    /** By size, the work of the costliest listing. */
     private final Map<Integer, Long> listingWorks = new HashMap<>();
 
     private int postponedCount;
@@ -244,19 +246,21 @@ final class JobPlanner {
     }
 
     void recordListing(JobBatch batch) {
-        listingWorks.put(batch.getSize(), batch.getWorkCount());
+        listingWorks.merge(batch.getSize(), batch.getWorkCount(), Math::max);
     }
 
     /** Returns whether a listing that may complete {@code size} starts beside {@code awaitedCount} runs, whose results would make it cheaper. */
     boolean shouldProveNow(int size, int awaitedCount) {
         boolean isPostponed =
-                isListingCostly(size) && awaitedCount > FEW_RUN_COUNT && postponedCount < MAX_POSTPONED_COUNT;
+                isListingCostly(size, true) && awaitedCount > FEW_RUN_COUNT && postponedCount < MAX_POSTPONED_COUNT;
         postponedCount = isPostponed ? postponedCount + 1 : 0;
         return !isPostponed;
     }
 
-    private boolean isListingCostly(int size) {
-        return listingWorks.getOrDefault(size, LISTING_GROWTH * listingWorks.getOrDefault(size - 1, 0L))
+    /** @param isProof whether all smaller sizes are determined, so that later rounds repeat only the {@link DeferredFamilies} */
+    private boolean isListingCostly(int size, boolean isProof) {
+        boolean isRepeated = !isProof || !supportsFamilies || options.filter().hasMidRunCrash();
+        return isRepeated && listingWorks.getOrDefault(size, LISTING_GROWTH * listingWorks.getOrDefault(size - 1, 0L))
                 > MAX_REPEATED_LISTING_WORK;
     }
 
@@ -269,9 +273,9 @@ final class JobPlanner {
      * Returns whether a round with {@code witnessCount} witnesses so far lists more, although that cannot complete a size. It saves the
      * rounds in which few witnesses are left. While many are, their hypotheses hide most others.
      */
-    boolean shouldListAhead(int size, long witnessCount, int awaitedCount) {
+    boolean shouldListAhead(int size, boolean isProof, long witnessCount, int awaitedCount) {
         return isRoundExpensive()
-                && !isListingCostly(size)
+                && !isListingCostly(size, isProof)
                 && shouldPack()
                 && witnessCount <= (long) WITNESSES_PER_WORKER * context.getWorkerShare()
                 && countWaveRuns(awaitedCount) > awaitedCount;
@@ -434,7 +438,8 @@ final class JobPlanner {
 
     /** Without probes, most hypotheses behind counters are out of reach, and the bounds may be too slow to show it. */
     private void limitSearches(Job.Builder template) {
-        template.setMaxTrialWork(MAX_TRIAL_WORK);
+        // What probes miss is rarely within easy reach of the bounds, and no experiment runs beside that search.
+        template.setMaxTrialWork(shouldProbe() ? MAX_TRIAL_WORK / PROBED_TRIAL_DIVISOR : MAX_TRIAL_WORK);
         if (!shouldProbe()) {
             template.setWorkLimit(template.getWorkLimit()
                     * (isRoundExpensive() && template.getKind() == JobKind.GATHER ? SLOW_WORK_FACTOR : 1));

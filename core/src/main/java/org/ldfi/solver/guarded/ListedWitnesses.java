@@ -39,6 +39,11 @@ final class ListedWitnesses {
         return !newKeys.isEmpty();
     }
 
+    /** Records hypotheses that other runs of the round reach. */
+    void markWitnessed(List<Long> keys) {
+        hypothesisKeys.addAll(keys);
+    }
+
     int size() {
         return witnesses.size();
     }

@@ -27,6 +27,29 @@ class BoundSetTest {
         }
     }
 
+    /** The branches of a group have one tag, and the second is the only one that can run beside the third. */
+    @Test
+    void joinKeepsTheWitnessThatMoreRequestsCanHave() {
+        BoundSet group = new BoundSet(2);
+        group.addParallel(0, Bound.create(0, 0, null), createBranch(new Witness.SharedFault(1), 0b001));
+        group.addParallel(0, Bound.create(0, 0, null), createBranch(new Witness.SharedFault(2), 0b110));
+        BoundSet joined = new BoundSet(2);
+
+        for (Bound bound : group.toArray()) {
+            joined.addParallel(0, bound, createBranch(new Witness.SharedFault(3), 0b100));
+        }
+
+        assertThat(joined.toArray())
+                .extracting(Bound::getWitness)
+                .containsExactly(new Witness.Both(new Witness.SharedFault(2), new Witness.SharedFault(3)));
+    }
+
+    private static Bound createBranch(Witness witness, long requests) {
+        Bound bound = Bound.create(0, 0, witness);
+        bound.requests = new long[] {requests};
+        return bound;
+    }
+
     private static Bound generateBound(SplittableRandom random) {
         Bound bound = Bound.create(0, 6 + random.nextInt(5), null);
         bound.minMs = random.nextInt(2);
