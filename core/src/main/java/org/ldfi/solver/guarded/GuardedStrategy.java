@@ -304,7 +304,9 @@ public final class GuardedStrategy implements Strategy {
                 && size <= gatheredSize
                 && planner.shouldProveNow(size, runs.getAwaitedCount());
         if (isListable
-                && (provesNow || planner.shouldListAhead(size, isProof, witnesses.getRequiredCount(), runs.getAwaitedCount()))) {
+                && (provesNow
+                        || planner.shouldListAhead(
+                                size, isProof, witnesses.getRequiredCount(), runs.getAwaitedCount()))) {
             gatheredSize = Math.max(gatheredSize, size);
             if (!mayProve) {
                 unpackedWitnesses.markWitnessed(witnesses.listHypothesisKeys());

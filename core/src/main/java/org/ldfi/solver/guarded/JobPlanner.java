@@ -260,8 +260,9 @@ final class JobPlanner {
     /** @param isProof whether all smaller sizes are determined, so that later rounds repeat only the {@link DeferredFamilies} */
     private boolean isListingCostly(int size, boolean isProof) {
         boolean isRepeated = !isProof || !supportsFamilies || options.filter().hasMidRunCrash();
-        return isRepeated && listingWorks.getOrDefault(size, LISTING_GROWTH * listingWorks.getOrDefault(size - 1, 0L))
-                > MAX_REPEATED_LISTING_WORK;
+        return isRepeated
+                && listingWorks.getOrDefault(size, LISTING_GROWTH * listingWorks.getOrDefault(size - 1, 0L))
+                        > MAX_REPEATED_LISTING_WORK;
     }
 
     /** Returns whether a round that lists its witnesses first plans those that need no search. */

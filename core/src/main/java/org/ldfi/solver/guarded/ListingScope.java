@@ -26,7 +26,10 @@ final class ListingScope {
 
     /** Returns {@code batch}, which must have no answer yet. */
     JobBatch restrictListing(JobBatch batch) {
-        if (families != null && batch.getTemplate().getListsSets() && batch.getSize() == size && classCount == store.getPublishedClassCount()) {
+        if (families != null
+                && batch.getTemplate().getListsSets()
+                && batch.getSize() == size
+                && classCount == store.getPublishedClassCount()) {
             batch.restrictListing(families);
         }
         return batch;

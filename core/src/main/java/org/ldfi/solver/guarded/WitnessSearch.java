@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Rule;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
@@ -20,6 +21,12 @@ final class WitnessSearch {
 
     /** So few hypotheses of one rule cost little to observe, however few the sets are. */
     private static final int MIN_HYPOTHESIS_LIMIT = 1000;
+
+    /** More counter tests have far more combinations than that limit. */
+    private static final int MAX_COMBINED_TEST_COUNT = 16;
+
+    /** A rule that ends at the first unexpected result of a test has fewer hypotheses. */
+    private static final int MAX_HYPOTHESES_PER_TEST = 8;
 
     private final Workspace workspace;
     private final Job job;
@@ -86,8 +93,7 @@ final class WitnessSearch {
                                             || !probes.isProbed(proposal)));
             return List.of();
         } else if (!listedRules.isEmpty() && !job.getPlansOnly()) {
-            throw new BoundsTooLargeException(
-                    "the counter tests of one rule have over " + MIN_HYPOTHESIS_LIMIT + " hypotheses");
+            throw new BoundsTooLargeException("the counter tests of one rule have too many hypotheses");
         }
         WitnessPlanner planner = new WitnessPlanner(
                 workspace,
@@ -119,10 +125,20 @@ final class WitnessSearch {
      */
     private Set<Rule> findListedRules(WitnessPathMap witnessPaths) {
         return workspace.graph.getRules().stream()
-                .filter(rule -> witnessPaths.getHypothesisKeys(rule).size() > MIN_HYPOTHESIS_LIMIT
+                .filter(rule -> witnessPaths.getHypothesisKeys(rule).size() > chooseHypothesisLimit(rule)
                         && rule.listTestedCounters().size() > 1
                         && workspace.supportsFamilies(job.getSize()))
                 .collect(Collectors.toSet());
+    }
+
+    /** Each observed combination of results slows every later evaluation of {@code rule}, so a tree that cannot be finished is left early. */
+    private static long chooseHypothesisLimit(Rule rule) {
+        long testCount = rule.children.stream()
+                .filter(Child.CounterTest.class::isInstance)
+                .count();
+        return testCount > MAX_COMBINED_TEST_COUNT
+                ? Math.min(MIN_HYPOTHESIS_LIMIT, MAX_HYPOTHESES_PER_TEST * testCount)
+                : MIN_HYPOTHESIS_LIMIT;
     }
 
     /**

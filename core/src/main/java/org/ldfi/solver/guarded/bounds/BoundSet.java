@@ -169,12 +169,14 @@ final class BoundSet {
         if (!isNew && target.events != null && !target.events.covers(Objects.requireNonNull(bound.events))) {
             target.events = target.events.widen(Objects.requireNonNull(bound.events));
         }
-        // The branches of a group stand for each other. Those that most requests start are likeliest to run with the rest.
-        int requestOrder = parallel && bound.assumedCount == target.assumedCount ? Integer.compare(bound.countRequests(), target.countRequests()) : 0;
+        // The branches of a group stand for each other. Those that most requests start are likeliest to run with the
+        // rest.
+        int requestOrder = parallel && bound.assumedCount == target.assumedCount
+                ? Integer.compare(bound.countRequests(), target.countRequests())
+                : 0;
         boolean replacesWitness = isNew || requestOrder > 0 || (requestOrder == 0 && hasBetterWitness(bound, target));
-        target.requests = target.requests == null || bound.requests == null
-                ? null
-                : Bits.union(target.requests, bound.requests);
+        target.requests =
+                target.requests == null || bound.requests == null ? null : Bits.union(target.requests, bound.requests);
         target.hasBlockedAttempt |= bound.hasBlockedAttempt;
         target.pressure = target.pressure.widen(bound.pressure);
         if (replacesWitness) {

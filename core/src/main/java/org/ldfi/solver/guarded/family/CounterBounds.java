@@ -4,6 +4,9 @@ import static org.ldfi.solver.guarded.family.RunGraph.MAX_MS;
 import static org.ldfi.solver.guarded.family.RunGraph.START;
 import static org.ldfi.solver.guarded.family.Windows.NEVER;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -43,7 +46,7 @@ final class CounterBounds {
 
     private final int[] composed = new int[union.length];
     private final IntArrayList operandSummaries = new IntArrayList();
-    private final IntArrayList visitedSlots = new IntArrayList();
+    private Int2IntMap userCountsBySlot = Int2IntMaps.EMPTY_MAP;
 
     private int memoKey;
     private int counterIndex;
@@ -371,7 +374,7 @@ final class CounterBounds {
     /** Returns the slots of the children that use the counter, if no run of {@code slots} has two and none is a test or an addition. */
     private IntList findSoleUsers(IntList slots) {
         IntArrayList children = new IntArrayList();
-        visitedSlots.clear();
+        userCountsBySlot = new Int2IntOpenHashMap();
         for (int index = 0; index < slots.size(); index++) {
             if (countUsers(slots.getInt(index), children) > 1) {
                 return IntList.of();
@@ -382,10 +385,8 @@ final class CounterBounds {
 
     /** Returns the most children with the counter that a run of {@code slot} has. Each test and addition counts as two. */
     private int countUsers(int slot, IntArrayList children) {
-        for (int index = 0; index < visitedSlots.size(); index += 2) {
-            if (visitedSlots.getInt(index) == slot) {
-                return visitedSlots.getInt(index + 1);
-            }
+        if (userCountsBySlot.containsKey(slot)) {
+            return userCountsBySlot.get(slot);
         }
         int maxCount = 0;
         for (int operation = graph.getFirstOperation(slot);
@@ -404,8 +405,7 @@ final class CounterBounds {
             }
             maxCount = Math.max(maxCount, count);
         }
-        visitedSlots.add(slot);
-        visitedSlots.add(maxCount);
+        userCountsBySlot.put(slot, maxCount);
         return maxCount;
     }
 }
