@@ -69,3 +69,6 @@ times. The night's experiments end either all together or evenly spread.
 I expected the order among checks to matter, and it does not, so only the last reservation is built. By estimate it idles about 6,000 slot seconds for a lone check, which is 1% of the fleet's hour.
 Five such checks need 1,550 experiments, or 287 s of all 200 workers, so no order can finish that burst much below 5 minutes.
 A search of a higher priority also plans for its part of that half. With an equal share beside 50 parts of a night, it planned for 3 workers.
+
+`merge-checks` then ran on 10 worker processes of 20 slots and 16 cores, with its 20 checks in 35 minutes. 18 took under 5 minutes, and the mean was 236 s. Two of the burst of five took 317 and 335 s: **missed**.
+The night's eight campaigns counted 1,636, 1,636, 1,343 and 32 to 44 experiments. A turn is 1,636 of them, so five campaigns were still waiting for their first.
