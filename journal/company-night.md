@@ -27,11 +27,22 @@ for each flow, with the largest and the ten searches for three faults.
 | 8 packs (1) | 253 | 10 | 21,500 |
 | 4 packs (1) | 237 | 14 | 20,900 |
 | 8 packs | 282 | 11 | 22,600 |
-| **Chosen:** one wave, at least 16 packs in all and one for 3,000 states, half of them spread | 296 | 12 | 24,000 |
+| One wave, at least 16 packs in all and one for 3,000 states, half of them spread | 296 | 12 | 24,000 |
 
-(1) With speculation, four times the rejections, twice the spans and 18 s of timeouts. That saves 5% for 60% more solver time, and was not kept.
+(1) With speculation, four times the rejections, twice the spans and 18 s of timeouts. That saves 5% for 60% more solver time; only the speculation was kept.
 
-About 14,000 s of each row are the two runs that confirm each of 88 findings, most of which wait for every timeout behind a partition. Promise 2 needs them.
+Lock step hides that a round waits for its slowest pack, which on the largest flow took 150 s against a usual 60 s. Speculation also predicts each pack's time, so that a round can leave it behind.
+On the simulated clock of `RoundBenchmark`, one run each:
+
+| seconds, and runs | `pairs` on 20 workers | playback.yaml on 50 | playback.yaml on 100 |
+| --- | --- | --- | --- |
+| The last row above | 1,637; 425 | 529; 460 | 349; 564 |
+| With speculation | 1,442; 395 | 457; 458 | 339; 588 |
+| **Chosen** without probes: that, with the witnesses spread over all packs | 1,373; 400 | 453; 461 | 310; 590 |
+
+In lock step, four waves a round took playback.yaml 1,609, 666 and 435 s on 10, 50 and 100 workers, and one wave 1,339, 432 and 319 s.
+
+About 14,000 s of `pairs` are the two runs that confirm each of 88 findings, most of which wait for every timeout behind a partition. Promise 2 needs them.
 
 An earlier try had found that starting with the largest part cost more. Since then a round with few workers has become short, and witnesses avoid service-wide faults.
 

@@ -479,11 +479,12 @@ final class JobPlanner {
         boolean fillsOneWave = waveSize < Integer.MAX_VALUE;
         boolean savesRounds = fillsOneWave && options.packing() == SearchOptions.Packing.AUTO;
         int maxCount = isRoundExpensive() ? countSlowPacks() : Integer.MAX_VALUE;
+        boolean isSlowInjection = isRoundExpensive() && !shouldProbe();
         int spreadCount = savesRounds
                 ? waveSize
                         - Math.min(lastDeferredCount + context.countWaitingConfirmations(), (int)
                                 (MAX_DISPLACED_SHARE * waveSize))
-                : Math.min(PACKS_PER_ROUND, maxCount / 2);
+                : Math.min(PACKS_PER_ROUND, isSlowInjection ? maxCount : maxCount / 2);
 
         // Each job packs for each seed.
         int divisor = fillsOneWave ? partCount * options.seeds().size() : partCount;
@@ -492,7 +493,7 @@ final class JobPlanner {
                 .setPackCount(spreadCount / divisor)
                 .setMinWitnessCount(savesRounds ? 1 : MIN_WITNESSES_PER_PACK)
                 .setMaxPackCount(Math.max(1, (fillsOneWave ? waveSize : maxCount) / divisor))
-                .setSpeculates(fillsOneWave)
+                .setSpeculates(fillsOneWave || isSlowInjection)
                 .setSearchDeferralCount(
                         (isRoundExpensive() ? SLOW_SEARCH_DEFERRAL_COUNT : SEARCH_DEFERRAL_COUNT) / partCount);
     }
