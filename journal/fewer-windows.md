@@ -39,4 +39,8 @@ was rejected, because they would end together and meet the same stall.
 
 ## What stays slow
 
+A reproduction runs two campaigns, the defect and its twin. With seven of them side by side on the three cores, the deadlock had its finding after 340 s and its verdict after 449 s, and its twin passed after 167 s.
+Of 13 reproductions that ran so, three did not end in 660 s. In one, the check has no run id, so its runs take turns. In another, a crash had failed its first window after 105 s, but its answer
+waited for the held and delayed runs, whose results then no longer matter. Cancelling those would save minutes, and was not built.
+
 With one copy, a crash costs nine windows and any other fault two, so twelve faults take over 25 minutes. Each window tests another state or timing, and only copies can overlap them.

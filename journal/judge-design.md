@@ -20,4 +20,7 @@ Equal virtual times are a strict test: one more request, restart or wait changes
 ## What was not reached
 
 The review expected 3,000 fewer lines. The code grew instead, by imports, package descriptions and the steps: the controls had been short, and every rule that remains answers a reproduction.
-Names, settle times and failures are still mutable stores, and `RunExecutor` still learns settle times while it runs. The proxy has a cycle of 19 files.
+Names, settle times and failures are still mutable stores, and `RunExecutor` still learns settle times while it runs.
+
+The proxy had a cycle of 19 files. Its hub named the handlers that use it, and two nested types. With the handler passed in and those types in files of their own, the largest has 8, which `ArchitectureTest` holds at 10.
+A search for repeated lines found 34 pairs in the packages, nearly all declarations and none longer than twelve lines. So 3,000 lines can go only with rules.

@@ -24,6 +24,9 @@ a stateful system with uniform requests got its delayed request only on a new pr
 
 With 20 behaviours, 800 systems (seeds 1000 to 1399, each with its twin) had no false pass and no false finding. They took 64 s on five cores, or 750 a minute.
 
+With 22 behaviours, 1,056 systems (seeds 1000 to 1527) had none either. They took 495 CPU seconds on three busy cores, so 1,000 a minute needs about eight. The profile is still flat: a
+third of the time goes to sending and naming the requests, and the rest to many small parts.
+
 ## Not covered
 
 TCP services, standing calls, several copies, shared windows, pauses, sets of several faults, and resumes. It is the regression test of
