@@ -77,13 +77,8 @@ final class LaneEvaluator {
                 + arrays.loopCount * arrays.laneCount / LANES_PER_WORK_UNIT;
     }
 
-    /**
-     * Returns the run of the root, which is valid for {@code lanes} until the next call.
-     *
-     * @param pools fixed ones
-     * @throws LaneTimes.UnsupportedRunException if the lanes cannot represent the run
-     */
-    LaneRun deriveRun(List<Family.Factor> pools, FaultTrie pathFaults, LaneMask lanes) {
+    /** Makes the fixed {@code pools} the shared faults of all further runs. The earlier runs become invalid. */
+    void selectPools(List<Family.Factor> pools) {
         WorkMeter.checkInterrupt();
         if (arrays.getUsedSize() + counters.getUsedSize() > maxSize / 2) {
             runsByInputs.clear();
@@ -91,6 +86,14 @@ final class LaneEvaluator {
             counters.clear();
         }
         sharedFaults.selectPools(pools, List.of());
+    }
+
+    /**
+     * Returns the run of the root, which is valid for {@code lanes}.
+     *
+     * @throws LaneTimes.UnsupportedRunException if the lanes cannot represent the run
+     */
+    LaneRun deriveRun(FaultTrie pathFaults, LaneMask lanes) {
         for (int iteration = 0; iteration < MAX_ITERATION_COUNT; iteration++) {
             LaneRun root = deriveSpan(program.root, pathFaults, LaneTimes.ZERO);
             counters.loadAdditions(root, lanes);

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.graph.Keys;
 import org.ldfi.lineage.graph.ResultTable;
 import org.ldfi.model.Cause;
 import org.ldfi.solver.guarded.family.Family.Factor;
@@ -23,6 +24,11 @@ final class SetEnumerator {
 
     /** The weight of each derivation in {@link #setWork}. */
     private static final double SET_WEIGHT = 1.0 / 16;
+
+    /** The work of listing a set and looking up its effect. */
+    private static final int WORK_PER_SET = 100;
+
+    private static final int PASSING_KEY_CAPACITY = 1 << 16;
 
     /** Each set with one fault of each factor fails for {@code classes}. */
     record Product(List<FaultTrie> factors, BitSet classes, Cause cause) {}
@@ -41,6 +47,8 @@ final class SetEnumerator {
     private final Program program;
     private final LaneEvaluator evaluator;
     private final LaneCauses causes;
+    private final LaneEffects effects;
+    private final MemoTable passingKeys = new MemoTable(PASSING_KEY_CAPACITY);
     private final List<Product> products = new ArrayList<>();
     private final List<UndeterminedSet> undeterminedSets = new ArrayList<>();
     private boolean seeksHypotheses;
@@ -55,6 +63,7 @@ final class SetEnumerator {
         this.program = program;
         evaluator = new LaneEvaluator(program, maxSize);
         causes = new LaneCauses(evaluator);
+        effects = new LaneEffects(evaluator);
         isSupported = Arrays.stream(program.shapes).noneMatch(shape -> shape.kind == Shape.Kind.BULKHEAD_TEST);
     }
 
@@ -205,9 +214,8 @@ final class SetEnumerator {
             FaultTrie candidate = candidates.get(index);
             long startWork = evaluator.getWork();
             faults.add(candidate);
-            if (countCrashes(faults) <= program.sharedFaults.maxCrashes) {
-                evaluator.counters.setCrossings(guess);
-                LaneRun run = deriveRun(faults, lanes);
+            LaneRun run = countCrashes(faults) <= program.sharedFaults.maxCrashes ? deriveNewRun(faults, lanes, guess) : null;
+            if (run != null) {
                 LaneMask undetermined = lanes.intersect(run.hypotheses);
                 if (!seeksHypotheses) {
                     causes.groupByCause(
@@ -226,7 +234,7 @@ final class SetEnumerator {
                 }
             }
             faults.remove(faults.size() - 1);
-            setWork += SET_WEIGHT * (evaluator.getWork() - startWork - setWork);
+            setWork += SET_WEIGHT * (WORK_PER_SET + evaluator.getWork() - startWork - setWork);
         }
         faultsByFailure.forEach((failure, lastFactor) -> {
             List<FaultTrie> factors = new ArrayList<>(chosen);
@@ -251,6 +259,31 @@ final class SetEnumerator {
     }
 
     private LaneRun deriveRun(List<FaultTrie> faults, LaneMask lanes) {
+        return evaluator.deriveRun(selectSharedFaults(faults), lanes);
+    }
+
+    /** Returns null if a set with the same {@linkplain LaneEffects effect} has passed. */
+    private @Nullable LaneRun deriveNewRun(List<FaultTrie> faults, LaneMask lanes, LaneCounters.Crossing[] guess) {
+        FaultTrie pathFaults = selectSharedFaults(faults);
+        // Without a counter test, the effect is the whole run.
+        boolean hasKey = !pathFaults.isEmpty() && !program.thresholds.isEmpty();
+        long key = hasKey ? Keys.combine(effects.hashFaults(pathFaults), lanes.hash) : 0;
+        for (FaultTrie fault : faults) {
+            key += fault.holdsSharedFaults() ? fault.hash : 0;
+        }
+        if (hasKey && passingKeys.get(key) != MemoTable.ABSENT) {
+            return null;
+        }
+        evaluator.counters.setCrossings(guess);
+        LaneRun run = evaluator.deriveRun(pathFaults, lanes);
+        if (hasKey && lanes.subtract(run.getLanes(ResultTable.PASS).subtract(run.hypotheses)).isEmpty()) {
+            passingKeys.put(key, 0);
+        }
+        return run;
+    }
+
+    /** Gives the evaluator the shared ones of {@code faults}, and returns the others. */
+    private FaultTrie selectSharedFaults(List<FaultTrie> faults) {
         List<Factor> pools = new ArrayList<>(faults.size());
         FaultTrie pathFaults = FaultTrie.EMPTY;
         for (FaultTrie fault : faults) {
@@ -260,6 +293,7 @@ final class SetEnumerator {
                 pathFaults = pathFaults.unite(fault);
             }
         }
-        return evaluator.deriveRun(pools, pathFaults, lanes);
+        evaluator.selectPools(pools);
+        return pathFaults;
     }
 }
