@@ -10,7 +10,7 @@ other methods, which took about half of the time. Commit 03cfce58 is the last re
 | design | verdict |
 | --- | --- |
 | Request classes in vector lanes, with no memo and blind division | Not built in Java. A C++ prototype that reads the mesh needs 518 to 8,000 CPU s on six architectures, and has no causes, products or hypotheses. Lineage has four to seven spans for each of its nodes. |
-| **Scalar ranges in one array of ints, memoized by shape, with divisions that follow the failure** | Built. It needs no incubating API, and one class costs no more than one lane. Lanes remain the next step for the cases under "What is still slow". |
+| **Scalar ranges in one array of ints, memoized by shape, with divisions that follow the failure** | Built. It needs no incubating API, and one class costs no more than one lane. [Lanes](lanes.md) came later, for small families. |
 
 ## What each change gained
 

@@ -47,5 +47,6 @@ Those runs also have the changes to the search for witnesses and to the fault ki
 ## What is still slow
 
 - Budgets that one crash nearly exhausts. aws-cells of `benchmarks/generate_platforms.py` has dozens of such crashes, and each is paired with nearly every other crash alone, at 4 to 5 passes over 60 windows.
-- Single sets whose result depends on a sum over optional calls. They take 10 to 50 cells. An exact evaluator with one class in each vector lane should gain 3 to 5 times on them, which
-  is a quarter to a half of the time. It is not built.
+- Single sets whose result depends on a sum over optional calls. They took 10 to 50 cells.
+
+Both led to [lanes](lanes.md) and to [opening windows from none](windows-from-none.md).

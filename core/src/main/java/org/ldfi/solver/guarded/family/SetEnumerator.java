@@ -214,7 +214,8 @@ final class SetEnumerator {
             FaultTrie candidate = candidates.get(index);
             long startWork = evaluator.getWork();
             faults.add(candidate);
-            LaneRun run = countCrashes(faults) <= program.sharedFaults.maxCrashes ? deriveNewRun(faults, lanes, guess) : null;
+            LaneRun run =
+                    countCrashes(faults) <= program.sharedFaults.maxCrashes ? deriveNewRun(faults, lanes, guess) : null;
             if (run != null) {
                 LaneMask undetermined = lanes.intersect(run.hypotheses);
                 if (!seeksHypotheses) {
@@ -276,7 +277,9 @@ final class SetEnumerator {
         }
         evaluator.counters.setCrossings(guess);
         LaneRun run = evaluator.deriveRun(pathFaults, lanes);
-        if (hasKey && lanes.subtract(run.getLanes(ResultTable.PASS).subtract(run.hypotheses)).isEmpty()) {
+        if (hasKey
+                && lanes.subtract(run.getLanes(ResultTable.PASS).subtract(run.hypotheses))
+                        .isEmpty()) {
             passingKeys.put(key, 0);
         }
         return run;

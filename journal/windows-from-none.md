@@ -1,0 +1,46 @@
+# Opening windows from none
+
+## The problem
+
+With [lanes](lanes.md), over half of the time went to families that end undecided. On aws-cells such a visit took 30 to 260 ms, as long as 1,000 exact sets. It first found every
+threshold that could open at any time, then narrowed 60 windows for up to 24 passes, and only then divided. Of 32 undecided families of two crashes and any drop, one had a failing set.
+
+## What was kept
+
+The windows now open from none, with their times, and the passes stop once some runs reach the goal and others do not. A wider window removes no run, so further passes could
+not decide that family. Its analysis guides a division and nothing else.
+
+Single runs on recorded lineages, for a fixed random part of size 3, in CPU s on a loaded machine. All complete runs of a case gave one checksum of sets, classes and causes.
+
+| change | istio-layered | finagle-hydration | aws-cells |
+| --- | --- | --- | --- |
+| Before | 30 | 26 | unfinished at 30 |
+| For families with an open pool | 22 | 12 | 9 |
+| With the sets of one crash too | | | unfinished at 30 |
+| The same, and for regions too | 23 | | 18 |
+
+- **Opening counts.** A budget of 5 is refused only at a sixth retry. Undecided families of two crashes and any drop fell from 2.9% to 2.3% on finagle-hydration.
+- **At most 24 new windows in a pass.** Two drops can open any of linkedin-parseq's 348 breakers. With 8, its undecided visits took 46 ms for 184, and the other meshes were up to 6% slower.
+
+## What failed
+
+| option | result |
+| --- | --- |
+| Evaluating a stage apart for each usage of the stages before, so that one drop cannot delay every test | 17% fewer families on aws-cells, in 5% less time. No gain on istio-layered. |
+| Separating the drops that open a first window, in one division | 18 families for 22, in equal time. |
+| Separating the drops near the entry | 59% of the undecided families stayed so with only the drops below depth 4. |
+| Dividing a pool without a sample class | Slower: the classes are the reason for too many. |
+| Only two passes of narrowing for open pools | 30 to 20 CPU s on istio-layered, and no gain on the others. One pass was far worse. |
+| Not storing a summary that a slot only passes on | 13% fewer ints, in equal time. |
+
+## What stands in the way
+
+**aws-cells does not finish size 3.** About 12 of its 657 crashes leave a required call to win or lose a race for the last tokens of a budget. Beside such a crash nearly every
+drop shifts that race, so ranges decide only small regions. One of them with a fifth of the call tree had not finished its pairs of drops after 50 CPU s, which predicts over 1,200 for
+each. Deriving all 28 million pairs would cost about as much. Yet only 1 in 18,000 random triples of crashes is minimal and fails. The next step is a proof from one exact run that a drop cannot
+change the order of the tests which matter.
+
+**linkedin-parseq does not either.** Its known pairs divide the drops into hundreds of parts, and beside each part the other two drops are divided again by 348 breakers. Searching once under the
+assumption that no breaker opens, and once for the sets that can open each, would turn that product into a sum. It is not built.
+
+The faults of a pool still add to a counter all at once, although a set has only one of them. A count for each fault was designed and not built.
