@@ -161,12 +161,13 @@ public final class ActionCodec {
         return message.build();
     }
 
+    /** A large graph has each name on thousands of paths, so the names are interned. */
     private static List<ChildSpec> decodeChildren(List<ChildMessage> messages) {
         return messages.stream()
                 .map(message -> new ChildSpec(
-                        message.getName(),
+                        message.getName().intern(),
                         message.getOffsetMs(),
-                        message.hasGroup() ? message.getGroup() : null,
+                        message.hasGroup() ? message.getGroup().intern() : null,
                         decodeKind(message),
                         decodeChildren(message.getOperandsList())))
                 .toList();
@@ -181,13 +182,13 @@ public final class ActionCodec {
                 new SpanKind.Internal(internal.hasInput() ? internal.getInput() : null, internal.getOpaque());
             case RPC ->
                 new SpanKind.Rpc(
-                        rpc.getInstance(),
+                        rpc.getInstance().intern(),
                         rpc.getTimeoutMs(),
                         rpc.getLatencyMs(),
                         rpc.hasInput() ? rpc.getInput() : null,
-                        rpc.hasEndpoint() ? rpc.getEndpoint() : null,
+                        rpc.hasEndpoint() ? rpc.getEndpoint().intern() : null,
                         decodeDestination(rpc.getDestination()),
-                        rpc.hasPayload() ? rpc.getPayload() : null);
+                        rpc.hasPayload() ? rpc.getPayload().intern() : null);
             case DEADLINE_MS -> new SpanKind.Deadline(message.getDeadlineMs());
             case RACE -> decodeRace(message.getRace());
             case COUNTER_ADD -> new SpanKind.CounterAdd(message.getCounterAdd());

@@ -37,6 +37,8 @@ import org.ldfi.model.SpanKind;
  * number of threads may read the graph while none merges.
  */
 public final class LineageGraph {
+    private static final Child[] NO_CHILDREN = {};
+
     private final Long2ObjectMap<State> states = new Long2ObjectOpenHashMap<>();
     private final Long2LongMap actionKeysByState = new Long2LongOpenHashMap();
     private final Long2ObjectMap<Action> actions = new Long2ObjectOpenHashMap<>();
@@ -147,6 +149,10 @@ public final class LineageGraph {
      */
     public boolean mayDependOnPrefixes() {
         return zeroLatencySeen && !states.keySet().containsAll(prefixesByStateKey.keySet());
+    }
+
+    public int getStateCount() {
+        return states.size();
     }
 
     public @Nullable State findState(long key) {
@@ -294,7 +300,7 @@ public final class LineageGraph {
     private State createState(long key, Rule rule, Action action) {
         Child[] children = action instanceof Action.Stage stage
                 ? stage.children().stream().map(spec -> internChild(rule, spec)).toArray(Child[]::new)
-                : new Child[0];
+                : NO_CHILDREN;
         int result = action instanceof Action.End end ? results.intern(end.result()) : -1;
         if (action instanceof Action.Race race) {
             Optional.ofNullable(race.kind().failureResult()).ifPresent(results::intern);
@@ -325,7 +331,7 @@ public final class LineageGraph {
                     ? rpcNames.internValue(FaultKind.STEP_SEPARATOR + spec.name())
                     : -1;
             Rule nested = linkRule(owner, scope.enter(spec), sharing.enterChild(endpointKey, spec));
-            nested.pathPrefix = pathPrefix + spec.name() + "/";
+            nested.pathPrefix = (pathPrefix + spec.name() + "/").intern();
             return new Child.Internal(spec, nested, stepNameId);
         } else if (kind instanceof SpanKind.Rpc rpc) {
             Rule handler = linkRule(owner, scope.enter(spec), sharing.enterChild(endpointKey, spec));

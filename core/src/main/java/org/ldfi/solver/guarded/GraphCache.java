@@ -1,5 +1,6 @@
 package org.ldfi.solver.guarded;
 
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +24,11 @@ final class GraphCache {
     final SharedRuleCache<Derivation> derivedRuns = new SharedRuleCache<>();
     final SharedRuleCache<Derivation> predictedRuns = new SharedRuleCache<>();
 
-    private final List<SharedRuleCache<Bound[]>> boundsByBudget = new ArrayList<>();
-    private final List<SharedRuleCache<RuleSummary>> summariesByBudget = new ArrayList<>();
-    private final Map<Integer, WitnessPathMap> witnessPathMapsBySize = new ConcurrentHashMap<>();
+    private final int maxBudget;
+
+    /** The bounds can take more memory than the lineage. The family search does not read them, so the collector may evict them while it runs. */
+    private volatile SoftReference<BoundCaches> boundCaches = new SoftReference<>(null);
+
     private final Map<List<Integer>, KnownSets> knownSets = new ConcurrentHashMap<>();
     private final Map<Integer, Program> programsByDomain = new ConcurrentHashMap<>();
     private final Map<Integer, Double> derivedSetCountsBySize = new ConcurrentHashMap<>();
@@ -33,24 +36,48 @@ final class GraphCache {
     private @Nullable ConditionAnalysis conditionAnalysis;
     private @Nullable TestConditions countersOnlyConditions;
 
-    GraphCache(int maxBudget, WarmScripts warmScripts) {
-        this.warmScripts = warmScripts;
-        for (int budget = 0; budget <= maxBudget; budget++) {
-            boundsByBudget.add(new SharedRuleCache<>());
-            summariesByBudget.add(new SharedRuleCache<>());
+    private static final class BoundCaches {
+        final List<SharedRuleCache<Bound[]>> boundsByBudget = new ArrayList<>();
+        final List<SharedRuleCache<RuleSummary>> summariesByBudget = new ArrayList<>();
+        final Map<Integer, WitnessPathMap> witnessPathMapsBySize = new ConcurrentHashMap<>();
+
+        BoundCaches(int maxBudget) {
+            for (int budget = 0; budget <= maxBudget; budget++) {
+                boundsByBudget.add(new SharedRuleCache<>());
+                summariesByBudget.add(new SharedRuleCache<>());
+            }
         }
     }
 
+    GraphCache(int maxBudget, WarmScripts warmScripts) {
+        this.maxBudget = maxBudget;
+        this.warmScripts = warmScripts;
+    }
+
+    private BoundCaches getBoundCaches() {
+        BoundCaches current = boundCaches.get();
+        return current == null ? createBoundCaches() : current;
+    }
+
+    private synchronized BoundCaches createBoundCaches() {
+        BoundCaches current = boundCaches.get();
+        if (current == null) {
+            current = new BoundCaches(maxBudget);
+            boundCaches = new SoftReference<>(current);
+        }
+        return current;
+    }
+
     SharedRuleCache<Bound[]> getBounds(int budget) {
-        return boundsByBudget.get(budget);
+        return getBoundCaches().boundsByBudget.get(budget);
     }
 
     SharedRuleCache<RuleSummary> getSummaries(int budget) {
-        return summariesByBudget.get(budget);
+        return getBoundCaches().summariesByBudget.get(budget);
     }
 
     WitnessPathMap getWitnessPathMap(int size, Supplier<WitnessPathMap> builder) {
-        return witnessPathMapsBySize.computeIfAbsent(size, absent -> builder.get());
+        return getBoundCaches().witnessPathMapsBySize.computeIfAbsent(size, absent -> builder.get());
     }
 
     /** Returns the number of faults that the fault-free run of the first class reaches. */
@@ -91,7 +118,7 @@ final class GraphCache {
 
     /** Forgets what depends on the whole graph. Call it after each merge. */
     synchronized void clearGraphValues() {
-        witnessPathMapsBySize.clear();
+        getBoundCaches().witnessPathMapsBySize.clear();
         derivedSetCountsBySize.clear();
         knownSets.clear();
         programsByDomain.clear();

@@ -28,6 +28,12 @@ final class WitnessSearch {
     /** A rule that ends at the first unexpected result of a test has fewer hypotheses. */
     private static final int MAX_HYPOTHESES_PER_TEST = 8;
 
+    /** For each state, the bytes of the lineage, and of the bounds for one budget; journal/worker-memory.md. */
+    private static final long LINEAGE_BYTES = 350;
+
+    private static final long BOUNDS_BYTES = 250;
+    private static final double MAX_HEAP_SHARE = 0.7;
+
     private final Workspace workspace;
     private final Job job;
     private final CandidateSet candidates;
@@ -193,8 +199,14 @@ final class WitnessSearch {
         return subproblems;
     }
 
-    /** The searches need the bounds of nearly every rule for each smaller budget. */
+    /** The searches need the bounds of nearly every rule for each smaller budget. If those do not fit the heap, listings replace the searches. */
     private void fillBaseBounds() {
+        long byteCount = workspace.graph.getStateCount() * (LINEAGE_BYTES + BOUNDS_BYTES * job.getSize());
+        if (byteCount > MAX_HEAP_SHARE * Runtime.getRuntime().maxMemory()
+                && workspace.supportsFamilies(job.getSize())) {
+            throw new BoundsTooLargeException(
+                    "the lineage and its bounds would take " + byteCount + " bytes of the heap");
+        }
         workspace.scenario.replaceInjected(IntList.of());
         for (int budget = 1; budget < job.getSize(); budget++) {
             int visitedBudget = budget;

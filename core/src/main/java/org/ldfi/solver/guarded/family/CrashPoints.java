@@ -97,6 +97,15 @@ final class CrashPoints {
         return name;
     }
 
+    /** Returns the points of the attempt that has {@code faults} at and below it. */
+    FaultTrie selectOwnPoints(FaultTrie faults) {
+        int start = faults.names.length;
+        while (start > 0 && crashes.isPoint(faults.names[start - 1])) {
+            start--;
+        }
+        return start == faults.names.length ? FaultTrie.EMPTY : faults.selectChildren(start, faults.names.length);
+    }
+
     /** Returns all points of the instance that {@code sharedName} stands for in a pool. */
     FaultTrie getPoints(int sharedName) {
         return triesBySharedName.computeIfAbsent(sharedName, name -> new TrieBuilder(name).buildRoot());

@@ -183,10 +183,8 @@ public final class FamilySearch {
         visit.failingClasses.forEach((cause, classes) -> reportProducts(family, classes, cause, listener));
         deferClasses(family, ClassSets.unite(visit.deferredClasses, visit.undecidedClasses));
         if (!visit.undecidedClasses.isEmpty()) {
-            List<Fault> faults = family.factors().stream()
-                    .flatMap(factor -> listFaults(factor.faults()).stream())
-                    .toList();
-            FaultSet set = new FaultSet(faults);
+            FaultSet set =
+                    toFaultSet(family.factors().stream().map(Factor::faults).toList());
             // Two instances that can serve one path each have a point for its fault.
             if (set.size() == size) {
                 listener.deriveSet(set, visit.undecidedClasses);
@@ -211,12 +209,11 @@ public final class FamilySearch {
                     product.cause(),
                     listener);
         }
+        result.untracedSets().forEach(set -> listener.deriveSet(toFaultSet(set.faults()), set.classes()));
         BitSet deferredClasses = new BitSet();
         for (SetEnumerator.UndeterminedSet set : result.undeterminedSets()) {
             deferredClasses.or(set.classes());
-            FaultSet faults = new FaultSet(set.faults().stream()
-                    .flatMap(fault -> listFaults(fault).stream())
-                    .toList());
+            FaultSet faults = toFaultSet(set.faults());
             listener.deriveSet(faults, set.sampleClasses());
             // Without a witness the size would count as determined, so no class may be left out.
             if (!Objects.requireNonNull(analyzer.evaluator.sought).hasWitness()) {
@@ -294,6 +291,11 @@ public final class FamilySearch {
                 chosen.remove(chosen.size() - 1);
             }
         });
+    }
+
+    private FaultSet toFaultSet(List<FaultTrie> tries) {
+        return new FaultSet(
+                tries.stream().flatMap(faults -> listFaults(faults).stream()).toList());
     }
 
     private List<Fault> listFaults(FaultTrie faults) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import org.ldfi.lineage.FailurePath;
 import org.ldfi.model.Cause;
+import org.ldfi.model.Results;
 import org.ldfi.model.TraceNode;
 import org.ldfi.solver.guarded.family.LaneRun.Outcome;
 import org.ldfi.solver.guarded.family.LaneRun.Step;
@@ -109,6 +110,14 @@ final class LaneCauses {
         } else if (shape.kind == Shape.Kind.RPC && shape.timeoutMs == 0) {
             throw new LaneTimes.UnsupportedRunException(
                     "the tracer takes an attempt that ends at time 0 for one without times");
+        }
+        agreeing = agreeing.selectAgreeing(step.lanes(), lane).selectAgreeing(run.truncatedHandlers, lane);
+        if (!step.lanes().hasLane(lane)) {
+            return List.of();
+        } else if (run.truncatedHandlers.hasLane(lane)) {
+            // The tracer reads nothing in a truncated handler.
+            return List.of(new LazyTraceNode(
+                    step.shape().spec.name(), step.shape().spec.kind(), Results.CRASHED, 0, endMs, List::of));
         }
         LaneMask late = evaluator.findLateLanes(step.run().duration.addConstant(2 * shape.latencyMs), shape.timeoutMs);
         boolean isLate = late.hasLane(lane);

@@ -55,6 +55,10 @@ final class LaneEvaluator {
     /** The number of traces of causes so far. */
     long traceCount;
 
+    /** That of the span which is being derived, if its instance has a point among the faults. */
+    @Nullable
+    LaneCrashes crashes;
+
     private long runCount;
 
     /** @param maxSize the memory for caches, in ints */
@@ -77,15 +81,16 @@ final class LaneEvaluator {
                 + arrays.loopCount * arrays.laneCount / LANES_PER_WORK_UNIT;
     }
 
-    /** Makes the fixed {@code pools} the shared faults of all further runs. The earlier runs become invalid. */
-    void selectPools(List<Family.Factor> pools) {
+    /** Makes the fixed {@code pools} the shared faults of all further runs, and {@code points} their mid-run crashes. The earlier runs become invalid. */
+    void selectPools(List<Family.Factor> pools, List<Family.Factor> points) {
         WorkMeter.checkInterrupt();
         if (arrays.getUsedSize() + counters.getUsedSize() > maxSize / 2) {
             runsByInputs.clear();
             arrays.clear();
             counters.clear();
         }
-        sharedFaults.selectPools(pools, List.of());
+        sharedFaults.selectPools(pools, points);
+        crashes = null;
     }
 
     /**
@@ -110,7 +115,7 @@ final class LaneEvaluator {
         Shape shape = child.shape();
         boolean isTimed = counters.mayDependOnTime(shape);
         if (!shape.isLeaf()) {
-            return deriveSpan(child, faults, isTimed ? parentStart.add(start) : LaneTimes.ZERO);
+            return deriveSpan(child, faults, isTimed || crashes != null ? parentStart.add(start) : LaneTimes.ZERO);
         }
         LaneRun leaf = leaves[shape.id];
         if (leaf == null) {
@@ -146,6 +151,8 @@ final class LaneEvaluator {
         Shape shape = node.shape();
         long key = HashCommon.murmurHash3(shape.hash + sharedFaults.hashFaults(node))
                 + faults.hashChildren(shape.nameMask);
+        LaneCrashes outer = crashes;
+        key += outer == null || shape.kind == Shape.Kind.RPC ? 0 : outer.hashInputs(faults);
         for (int length = 1; ; length++) {
             LaneRun cached = runsByInputs.get(key);
             long testsHash = cached == null ? 0 : counters.hashTests(cached, start);
@@ -156,27 +163,52 @@ final class LaneEvaluator {
             }
             key = HashCommon.murmurHash3(key + testsHash);
         }
-        LaneRun run = switch (shape.kind) {
-            case RULE -> rules.deriveRule(node, faults, start);
-            case RACE -> rules.deriveRace(node, faults, start);
-            case RPC -> deriveAttempt(node, faults.getChild(shape.subject), start);
-            case DEADLINE -> limitChild(node, faults, start, null, 0);
-            default -> throw new LaneTimes.UnsupportedRunException("the lanes have no " + shape.kind);
-        };
+        LaneCrashes own = shape.kind == Shape.Kind.RPC
+                ? findCrashes(node, start)
+                : outer == null ? null : outer.enterChild(start);
+        crashes = own;
+        LaneRun run = deriveSteps(node, faults, start);
+        crashes = outer;
         for (Step step = run.steps; step != null; step = step.previous()) {
             LaneRun child = step.run();
             run.hypotheses = run.hypotheses.unite(child.hypotheses.intersect(step.lanes()));
+            run.inexactTraces = run.inexactTraces.unite(child.inexactTraces.intersect(step.lanes()));
             if (child.thresholds.length > 0) {
                 run.thresholds = LaneRun.uniteWords(run.thresholds, child.thresholds);
                 run.lastTestMs =
                         RunGraph.clampTime(Math.max(run.lastTestMs, step.start().maxMs() + child.lastTestMs));
             }
         }
+        if (own != null) {
+            own.finishRun(shape, run);
+        }
         merger.mergeSteps(run);
         run.testsHash = counters.hashTests(run, start);
         runsByInputs.put(key, run);
         runCount++;
         return run;
+    }
+
+    private @Nullable LaneCrashes findCrashes(Node attempt, LaneTimes start) {
+        boolean hasPoint =
+                attempt.instanceVariable() >= 0 && sharedFaults.getCrashMode(attempt) != CrashEvaluator.POOLED;
+        return hasPoint
+                ? new LaneCrashes(this, program.crashPoints.getInstance(attempt.instanceVariable()), start)
+                : null;
+    }
+
+    private LaneRun deriveSteps(Node node, FaultTrie faults, LaneTimes start) {
+        Shape shape = node.shape();
+        if (crashes != null && shape.isStep() && crashes.hasPoint(faults, shape.subject)) {
+            return createRun(Derivation.UNKNOWN, 0, crashes.addCrash(null, LaneMask.ALL, LaneTimes.ZERO));
+        }
+        return switch (shape.kind) {
+            case RULE -> rules.deriveRule(node, faults, start);
+            case RACE -> rules.deriveRace(node, faults, start);
+            case RPC -> deriveAttempt(node, faults.getChild(shape.subject), start);
+            case DEADLINE -> deriveDeadline(node, faults, start);
+            default -> throw new LaneTimes.UnsupportedRunException("the lanes have no " + shape.kind);
+        };
     }
 
     /** @param faults those of the attempt and below it */
@@ -192,22 +224,65 @@ final class LaneEvaluator {
         boolean isResponseLost = (faults.bits & FaultTrie.RESPONSE) != 0;
         if ((faults.bits & FaultTrie.REQUEST) != 0 || (effects & REQUEST_LOST) != 0) {
             return createRun(ResultTable.TIMEOUT, shape.timeoutMs, additions);
-        } else if ((faults.bits & FaultTrie.ERROR) != 0 || (effects & (REFUSED | ERROR_RESPONSE)) != 0) {
-            int result = (effects & REFUSED) != 0 ? ResultTable.UNAVAILABLE : ResultTable.ERROR;
-            return isResponseLost || 2 * shape.latencyMs > shape.timeoutMs
-                    ? createRun(ResultTable.TIMEOUT, shape.timeoutMs, additions)
-                    : createRun(result, 2 * shape.latencyMs, additions);
         }
-        int delayMs = (effects & RESPONSE_DELAYED) == 0 ? 0 : shape.serviceDelayMs;
-        return limitChild(node, faults, start, additions, isResponseLost ? RunGraph.MAX_MS : delayMs);
+        LaneTimes arrival = LaneTimes.ofConstant(shape.latencyMs);
+        LaneMask refused = (effects & REFUSED) != 0
+                ? LaneMask.ALL
+                : crashes == null ? LaneMask.NONE : crashes.findCrashedLanes(arrival);
+        boolean isAnswered = !isResponseLost && 2 * shape.latencyMs <= shape.timeoutMs;
+        int answerMs = isAnswered ? 2 * shape.latencyMs : shape.timeoutMs;
+        int refusal = isAnswered ? ResultTable.UNAVAILABLE : ResultTable.TIMEOUT;
+        if (refused == LaneMask.ALL) {
+            return createRun(refusal, answerMs, additions);
+        }
+        LaneRun accepted;
+        if ((faults.bits & FaultTrie.ERROR) != 0 || (effects & ERROR_RESPONSE) != 0) {
+            accepted = createRun(isAnswered ? ResultTable.ERROR : ResultTable.TIMEOUT, answerMs, additions);
+        } else {
+            LaneRun handler = deriveChild(node.children()[0], faults, start, arrival);
+            int delayMs = (effects & RESPONSE_DELAYED) == 0 ? 0 : shape.serviceDelayMs;
+            accepted = deriveResponse(
+                    shape,
+                    faults,
+                    new Step(shape.children[0], 0, LaneMask.ALL.subtract(refused), arrival, handler, additions),
+                    isResponseLost ? RunGraph.MAX_MS : delayMs);
+        }
+        return replaceLanes(accepted, refused, refusal, answerMs);
     }
 
-    /** Derives an attempt or a deadline, whose result is that of its first child after {@code delayMs}, unless that is too late. */
-    private LaneRun limitChild(Node node, FaultTrie faults, LaneTimes start, @Nullable Step additions, int delayMs) {
-        Shape shape = node.shape();
-        LaneTimes childStart = LaneTimes.ofConstant(shape.latencyMs);
-        LaneRun child = deriveChild(node.children()[0], faults, start, childStart);
-        Step steps = new Step(shape.children[0], 0, LaneMask.ALL, childStart, child, additions);
+    /** Derives an attempt whose first step is {@code handler}. */
+    private LaneRun deriveResponse(Shape shape, FaultTrie faults, Step handler, int delayMs) {
+        LaneCrashes own = crashes;
+        if (own == null) {
+            return limitChild(shape, handler, delayMs);
+        }
+        LaneMask truncated = own.findTruncatedLanes(handler);
+        LaneRun run;
+        if (own.hasPoint(faults, CrashPoints.HANDLER_END)) {
+            Step crash = own.addCrash(
+                    handler.previous(),
+                    handler.lanes().subtract(truncated),
+                    handler.start().add(handler.run().duration));
+            run = createRun(
+                    ResultTable.TIMEOUT,
+                    shape.timeoutMs,
+                    new Step(handler.shape(), 0, handler.lanes(), handler.start(), handler.run(), crash));
+        } else {
+            run = replaceLanes(limitChild(shape, handler, delayMs), truncated, ResultTable.TIMEOUT, shape.timeoutMs);
+        }
+        run.truncatedHandlers = truncated;
+        return run;
+    }
+
+    private LaneRun deriveDeadline(Node node, FaultTrie faults, LaneTimes start) {
+        LaneRun operand = deriveChild(node.children()[0], faults, start, LaneTimes.ZERO);
+        return limitChild(
+                node.shape(), new Step(node.shape().children[0], 0, LaneMask.ALL, LaneTimes.ZERO, operand, null), 0);
+    }
+
+    /** Derives an attempt or a deadline, whose result is that of the first of {@code steps} after {@code delayMs}, unless that is too late. */
+    private LaneRun limitChild(Shape shape, Step steps, int delayMs) {
+        LaneRun child = steps.run();
         if (delayMs == RunGraph.MAX_MS) {
             return createRun(ResultTable.TIMEOUT, shape.timeoutMs, steps);
         }
@@ -216,15 +291,32 @@ final class LaneEvaluator {
         if (late.isEmpty()) {
             return new LaneRun(child.outcomes, answer.limitRange(shape.timeoutMs), steps);
         }
-        Outcome outcomes = new Outcome(ResultTable.TIMEOUT, late, null);
-        for (Outcome outcome = child.outcomes; outcome != null; outcome = outcome.next()) {
-            outcomes =
-                    Outcome.addLanes(outcomes, outcome.result(), outcome.lanes().subtract(late));
-        }
         return new LaneRun(
-                Objects.requireNonNull(outcomes),
+                replaceOutcomes(child.outcomes, late, ResultTable.TIMEOUT),
                 answer.replaceLanes(late, LaneTimes.ofConstant(shape.timeoutMs)).limitRange(shape.timeoutMs),
                 steps);
+    }
+
+    /** Returns the attempt {@code run} with another result and duration in {@code lanes}. */
+    private static LaneRun replaceLanes(LaneRun run, LaneMask lanes, int result, int durationMs) {
+        if (lanes.isEmpty()) {
+            return run;
+        }
+        LaneRun replaced = new LaneRun(
+                replaceOutcomes(run.outcomes, lanes, result),
+                run.duration.replaceLanes(lanes, LaneTimes.ofConstant(durationMs)),
+                run.steps);
+        replaced.truncatedHandlers = run.truncatedHandlers;
+        return replaced;
+    }
+
+    private static Outcome replaceOutcomes(Outcome outcomes, LaneMask lanes, int result) {
+        Outcome replaced = new Outcome(result, lanes, null);
+        for (Outcome outcome = outcomes; outcome != null; outcome = outcome.next()) {
+            replaced =
+                    Outcome.addLanes(replaced, outcome.result(), outcome.lanes().subtract(lanes));
+        }
+        return Objects.requireNonNull(replaced);
     }
 
     /** Returns the lanes in which {@code time} exceeds {@code limitMs}. */

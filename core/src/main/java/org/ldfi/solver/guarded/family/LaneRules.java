@@ -108,7 +108,8 @@ final class LaneRules {
             LaneRun run = child.shape().kind == Shape.Kind.LATENCY_TEST
                     ? deriveLatencyTest(child.shape(), builder.steps)
                     : evaluator.deriveChild(child, faults, start, childStart);
-            builder.steps = new Step(child.shape(), stage, lanes, childStart, run, builder.steps);
+            builder.steps = new Step(
+                    child.shape(), stage, lanes.subtract(findCrashedLanes(childStart)), childStart, run, builder.steps);
             length = length.selectLater(run.duration.addConstant(state.offsetsMs()[index]));
             if (run.outcomes.next() == null) {
                 commonGuard = addGuards(commonGuard, getGuardTerm(state.slotKeys()[index], run.outcomes.result()));
@@ -117,18 +118,29 @@ final class LaneRules {
             }
         }
         LaneTimes end = time.add(length);
+        LaneMask stopped = findCrashedLanes(end).intersect(lanes);
+        followGuard(builder, state, NEVER_ENDS, stopped, end);
         for (Position position = positions; position != null; position = position.next) {
             if (positions.next == null || hasSameChildren(position.state, state)) {
                 if (guards == null) {
-                    followGuard(builder, position.state, commonGuard, position.lanes, end);
+                    followGuard(builder, position.state, commonGuard, position.lanes.subtract(stopped), end);
                 }
                 for (Guard guard = guards; guard != null; guard = guard.next) {
                     LaneMask selected = guard.lanes.intersect(positions.next == null ? LaneMask.ALL : position.lanes);
-                    followGuard(builder, position.state, addGuards(commonGuard, guard.guard), selected, end);
+                    followGuard(
+                            builder,
+                            position.state,
+                            addGuards(commonGuard, guard.guard),
+                            selected.subtract(stopped),
+                            end);
                 }
             }
         }
         return others;
+    }
+
+    private LaneMask findCrashedLanes(LaneTimes time) {
+        return evaluator.crashes == null ? LaneMask.NONE : evaluator.crashes.findCrashedLanes(time);
     }
 
     private static boolean hasSameChildren(Shape.State left, Shape.State right) {
@@ -185,6 +197,7 @@ final class LaneRules {
         Arrays.fill(ends, LaneTimes.NEVER);
         Arrays.fill(succeeded, LaneMask.NONE);
         LaneMask started = LaneMask.ALL;
+        LaneMask crashed = LaneMask.NONE;
         LaneMask unknown = LaneMask.NONE;
         LaneTimes lastEnd = LaneTimes.ZERO;
         Outcome failures = new Outcome(race.failureResult(), LaneMask.ALL, null);
@@ -193,18 +206,19 @@ final class LaneRules {
             if (branch.offsetMs() > offsetMs) {
                 offsetMs = branch.offsetMs();
                 started = evaluator.findLateLanes(ends[ends.length - 1], Math.min(offsetMs, RunGraph.MAX_MS - 1));
+                crashed = findCrashedLanes(LaneTimes.ofConstant(Math.min(offsetMs, RunGraph.MAX_MS - 1)));
             }
             if (started.isEmpty()) {
                 break;
             } else if (branch.childIndex() < 0) {
-                builder.hypotheses = builder.hypotheses.unite(started);
+                builder.hypotheses = builder.hypotheses.unite(started.subtract(crashed));
                 unknown = unknown.unite(started);
                 continue;
             }
             Node child = node.children()[branch.childIndex()];
             LaneTimes childStart = LaneTimes.ofConstant(offsetMs);
             LaneRun run = evaluator.deriveChild(child, faults, start, childStart);
-            builder.steps = new Step(child.shape(), 0, started, childStart, run, builder.steps);
+            builder.steps = new Step(child.shape(), 0, started.subtract(crashed), childStart, run, builder.steps);
             LaneTimes end = run.duration.addConstant(offsetMs);
             lastEnd = lastEnd.selectLater(end);
             unknown = unknown.unite(run.getLanes(Derivation.UNKNOWN).intersect(started));

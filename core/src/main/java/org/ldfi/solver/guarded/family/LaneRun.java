@@ -42,6 +42,12 @@ final class LaneRun {
     /** The lanes that reach a hypothesis in this span or below it. */
     LaneMask hypotheses = LaneMask.NONE;
 
+    /** For an attempt, the lanes in which a mid-run crash truncates its handler. */
+    LaneMask truncatedHandlers = LaneMask.NONE;
+
+    /** The lanes in which a mid-run crash truncates abandoned work of a handler that ends. Their steps differ from the spans of the real trace. */
+    LaneMask inexactTraces = LaneMask.NONE;
+
     /** A bit set of the thresholds that this span or one below it tests, and an upper bound on the times of those tests. */
     long[] thresholds = NO_WORDS;
 

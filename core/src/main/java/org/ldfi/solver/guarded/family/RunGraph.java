@@ -96,6 +96,11 @@ final class RunGraph {
     private static final int TIMED_MEMO_CAPACITY = 1 << 14;
     private static final int INITIAL_SIZE = 1 << 12;
 
+    /** A graph is first cleared at this size, and grows with the work so far. The collector would copy the large arrays of a short search for seconds. */
+    private static final int MIN_CLEARED_SIZE = 1 << 20;
+
+    private static final int WORK_PER_KEPT_INT = 8;
+
     /** One analysis needs more memory than its thread may use. */
     static final class TooLargeException extends RuntimeException {
         private static final long serialVersionUID = 1L;
@@ -139,9 +144,9 @@ final class RunGraph {
         return clearedSize + size;
     }
 
-    /** Returns whether the next analysis may lack memory unless the graph is cleared first. */
+    /** Returns whether the graph should be cleared before the next analysis. */
     boolean isNearlyFull() {
-        return size > maxSize / 4 * 3;
+        return size > Math.min(maxSize / 4 * 3L, MIN_CLEARED_SIZE + clearedSize / WORK_PER_KEPT_INT);
     }
 
     boolean isEmpty() {
@@ -163,7 +168,7 @@ final class RunGraph {
             if (start + count > maxSize) {
                 throw new TooLargeException();
             }
-            memory = Arrays.copyOf(memory, (int) Math.min(maxSize, 4L * (start + count)));
+            memory = Arrays.copyOf(memory, (int) Math.min(maxSize, 2L * (start + count)));
         }
         size = start + count;
         return start;

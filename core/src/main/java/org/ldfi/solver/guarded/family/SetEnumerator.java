@@ -36,8 +36,11 @@ final class SetEnumerator {
     /** A set that reaches a hypothesis for {@code classes}. See {@link LaneSamples} for {@code sampleClasses}. */
     record UndeterminedSet(List<FaultTrie> faults, BitSet classes, BitSet sampleClasses) {}
 
-    /** One of the lists is empty, depending on the goal. */
-    record Result(List<Product> products, List<UndeterminedSet> undeterminedSets) {}
+    /** A set that fails for {@code classes}, with causes that the lanes do not show. */
+    record UntracedSet(List<FaultTrie> faults, BitSet classes) {}
+
+    /** The goal decides whether there are undetermined sets or the others. */
+    record Result(List<Product> products, List<UntracedSet> untracedSets, List<UndeterminedSet> undeterminedSets) {}
 
     private record Failure(Cause cause, BitSet classes) {}
 
@@ -51,6 +54,7 @@ final class SetEnumerator {
     private final MemoTable passingKeys = new MemoTable(PASSING_KEY_CAPACITY);
     private final List<Product> products = new ArrayList<>();
     private final List<UndeterminedSet> undeterminedSets = new ArrayList<>();
+    private final List<UntracedSet> untracedSets = new ArrayList<>();
     private boolean seeksHypotheses;
 
     /** The moving average of the work of one set. */
@@ -77,10 +81,11 @@ final class SetEnumerator {
     Result enumerateSets(Family family, boolean listsUndeterminedSets, double maxWork) {
         seeksHypotheses = listsUndeterminedSets;
         products.clear();
+        untracedSets.clear();
         undeterminedSets.clear();
         try {
-            return isSupported && !hasMidRunCrash(family) && collectProducts(family, maxWork)
-                    ? new Result(List.copyOf(products), List.copyOf(undeterminedSets))
+            return isSupported && !hasPoolOfInstances(family) && collectProducts(family, maxWork)
+                    ? new Result(List.copyOf(products), List.copyOf(untracedSets), List.copyOf(undeterminedSets))
                     : null;
         } catch (LaneTimes.UnsupportedRunException exception) {
             isSupported = false;
@@ -88,10 +93,8 @@ final class SetEnumerator {
         }
     }
 
-    private boolean hasMidRunCrash(Family family) {
-        return family.factors().stream()
-                .anyMatch(factor -> program.sharedFaults.holdsInstances(factor.faults())
-                        || program.crashPoints.holdsPoints(factor.faults()));
+    private boolean hasPoolOfInstances(Family family) {
+        return family.factors().stream().anyMatch(factor -> program.sharedFaults.holdsInstances(factor.faults()));
     }
 
     private boolean collectProducts(Family family, double maxWork) {
@@ -183,7 +186,7 @@ final class SetEnumerator {
     }
 
     /** Returns those of {@code faults}, which are relative to the enclosing handler, whose attempts {@code lanes} make in {@code run}. */
-    private static FaultTrie findReachedFaults(LaneRun run, FaultTrie faults, LaneMask lanes) {
+    private FaultTrie findReachedFaults(LaneRun run, FaultTrie faults, LaneMask lanes) {
         FaultTrie reached = FaultTrie.EMPTY;
         for (Step step = run.steps; step != null; step = step.previous()) {
             Shape shape = step.shape();
@@ -193,7 +196,9 @@ final class SetEnumerator {
                 FaultTrie own = faults.getChild(shape.subject);
                 reached = reached.unite(FaultTrie.ofChild(
                         shape.subject,
-                        findReachedFaults(step.run(), own, starting).withBits(own.bits)));
+                        findReachedFaults(step.run(), own, starting)
+                                .unite(program.crashPoints.selectOwnPoints(own))
+                                .withBits(own.bits)));
             } else if (!starting.isEmpty()) {
                 reached = reached.unite(findReachedFaults(step.run(), faults, starting));
             }
@@ -219,10 +224,14 @@ final class SetEnumerator {
             if (run != null) {
                 LaneMask undetermined = lanes.intersect(run.hypotheses);
                 if (!seeksHypotheses) {
-                    causes.groupByCause(
-                                    run,
-                                    lanes.subtract(run.getLanes(ResultTable.PASS))
-                                            .subtract(undetermined))
+                    LaneMask failing =
+                            lanes.subtract(run.getLanes(ResultTable.PASS)).subtract(undetermined);
+                    LaneMask untraced = failing.intersect(run.inexactTraces);
+                    if (!untraced.isEmpty()) {
+                        untracedSets.add(
+                                new UntracedSet(List.copyOf(faults), untraced.toClasses(evaluator.arrays.laneCount)));
+                    }
+                    causes.groupByCause(run, failing.subtract(untraced))
                             .forEach((cause, group) -> faultsByFailure.merge(
                                     new Failure(cause, group.toClasses(evaluator.arrays.laneCount)),
                                     candidate,
@@ -248,13 +257,10 @@ final class SetEnumerator {
     private int countCrashes(List<FaultTrie> faults) {
         int count = 0;
         for (FaultTrie fault : faults) {
-            count += fault.holdsSharedFaults()
-                            && program.sharedFaults
-                                    .getFault(fault.names[0])
-                                    .kind()
-                                    .isCrash()
-                    ? 1
-                    : 0;
+            boolean isCrash = fault.holdsSharedFaults()
+                    ? program.sharedFaults.getFault(fault.names[0]).kind().isCrash()
+                    : program.crashPoints.holdsPoints(fault);
+            count += isCrash ? 1 : 0;
         }
         return count;
     }
@@ -266,8 +272,10 @@ final class SetEnumerator {
     /** Returns null if a set with the same {@linkplain LaneEffects effect} has passed. */
     private @Nullable LaneRun deriveNewRun(List<FaultTrie> faults, LaneMask lanes, LaneCounters.Crossing[] guess) {
         FaultTrie pathFaults = selectSharedFaults(faults);
-        // Without a counter test, the effect is the whole run.
-        boolean hasKey = !pathFaults.isEmpty() && !program.thresholds.isEmpty();
+        // Without a counter test, the effect is the whole run. A mid-run crash also acts outside its own path.
+        boolean hasKey = !pathFaults.isEmpty()
+                && program.targetThresholdCount > 0
+                && faults.stream().noneMatch(program.crashPoints::holdsPoints);
         long key = hasKey ? Keys.combine(effects.hashFaults(pathFaults), lanes.hash) : 0;
         for (FaultTrie fault : faults) {
             key += fault.holdsSharedFaults() ? fault.hash : 0;
@@ -288,15 +296,19 @@ final class SetEnumerator {
     /** Gives the evaluator the shared ones of {@code faults}, and returns the others. */
     private FaultTrie selectSharedFaults(List<FaultTrie> faults) {
         List<Factor> pools = new ArrayList<>(faults.size());
+        List<Factor> points = new ArrayList<>(0);
         FaultTrie pathFaults = FaultTrie.EMPTY;
         for (FaultTrie fault : faults) {
             if (fault.holdsSharedFaults()) {
                 pools.add(new Factor(fault, 1));
             } else {
                 pathFaults = pathFaults.unite(fault);
+                if (program.crashPoints.holdsPoints(fault)) {
+                    points.add(new Factor(fault, 1));
+                }
             }
         }
-        evaluator.selectPools(pools);
+        evaluator.selectPools(pools, points);
         return pathFaults;
     }
 }

@@ -19,7 +19,7 @@
  *   <li>Otherwise it divides the classes on the attribute test that the failure depends on most, and then the faults.
  * </ol>
  *
- * <p>Mid-run crashes start as a pool of instances, and become regions once the instances are decided. Their failing sets are derived one by one.
+ * <p>Mid-run crashes start as a pool of instances, and become regions once the instances are decided.  Only the lanes give their causes.
  *
  * <p>The divisions affect only the time, provided that the parts cover the family. Once a family is small, each of its
  * sets is derived exactly for all classes at once, with one class in each <em>lane</em>.
