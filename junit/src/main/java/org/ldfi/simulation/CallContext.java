@@ -28,6 +28,8 @@ public final class CallContext {
     private final Map<String, Integer> countsByName = new HashMap<>();
     private final Step step;
     private int stepCount;
+    /** The stages in which a branch has failed. The next branch may be their retry. */
+    private int failedBranchStageCount;
     /** A hash of the input and of all that the handler has seen. */
     private long historyHash;
 
@@ -40,6 +42,7 @@ public final class CallContext {
      * @param replicaSuffix tells the replicas apart in the evidence, if each has its own objects
      * @param pathPrefix the path of the enclosing attempt with a slash, or empty in the client
      * @param branchSuffix makes the names of a branch's attempts unique in its handler
+     * @param replicaOffset the replica of the first attempt to each service. {@code behaviour} determines it
      */
     record Position(
             String service,
@@ -48,7 +51,8 @@ public final class CallContext {
             String behaviour,
             String replicaSuffix,
             String pathPrefix,
-            String branchSuffix) {}
+            String branchSuffix,
+            int replicaOffset) {}
 
     CallContext(SimulationRun run, SpanNode span, Position position, Step step) {
         this.step = step;
@@ -70,6 +74,7 @@ public final class CallContext {
 
     /**
      * Makes one attempt, and returns the response. A handler's first attempt goes to replica 0, and each further one to the next.
+     * A branch starts one replica later for each earlier stage of branches that has failed.
      *
      * @throws CallFailedException if it fails or takes longer than {@code timeoutMs}. A message takes 1 ms each way
      */
@@ -93,7 +98,7 @@ public final class CallContext {
         for (Handler branch : branches) {
             spans.add(runBranch(name + "-" + spans.size(), branch, span.stageCount, hasSteps()));
         }
-        return addStage(spans);
+        return addBranchStage(spans);
     }
 
     /**
@@ -121,7 +126,7 @@ public final class CallContext {
         startStep("start-" + name);
         SpanNode deadline = new SpanNode(name, new SpanKind.Deadline(timeoutMs), span.endMs, span.stageCount);
         deadline.setDeadlineChild(runBranch(deadline.name, branch, 0, false), timeoutMs);
-        return addStage(List.of(deadline)).get(0);
+        return addBranchStage(List.of(deadline)).get(0);
     }
 
     /** Advances this handler's clock by {@code durationMs}. */
@@ -290,8 +295,17 @@ public final class CallContext {
                         behaviour.toString(),
                         position.replicaSuffix(),
                         position.pathPrefix(),
-                        position.branchSuffix() + "." + name));
+                        position.branchSuffix() + "." + name,
+                        position.replicaOffset() + failedBranchStageCount));
         return child;
+    }
+
+    private List<String> addBranchStage(List<SpanNode> branches) {
+        List<String> results = addStage(branches);
+        if (results.stream().anyMatch(FAILED_RESULTS::contains)) {
+            failedBranchStageCount++;
+        }
+        return results;
     }
 
     private List<String> addStage(List<SpanNode> children) {

@@ -75,7 +75,7 @@ final class SimulationRun {
             throw new InvalidUseError("the simulation has no client; call setClient");
         }
         CallContext context =
-                new CallContext(this, root, new Position("", "", "", "(client)", "", "", ""), Timeline.Step.ROOT);
+                new CallContext(this, root, new Position("", "", "", "(client)", "", "", "", 0), Timeline.Step.ROOT);
         Throwable failure;
         try (sharedObjects) {
             simulation.servicesByName.forEach(this::attachService);
@@ -141,7 +141,7 @@ final class SimulationRun {
             throw recordInvalidUse("a run made more than " + MAX_ATTEMPT_COUNT + " attempts; limit the retries of '"
                     + attempt.service() + "'");
         }
-        int replicaIndex = (attempt.number() - 1) % service.replicas().size();
+        int replicaIndex = (attempt.caller().replicaOffset() + attempt.number() - 1) % service.replicas().size();
         String instance = attempt.service() + "." + replicaIndex;
         String behaviour = attempt.service() + ":" + attempt.input().length() + ":" + attempt.input();
         String replicaSuffix = service.hasEqualReplicas() ? "" : " on " + instance;
@@ -183,7 +183,7 @@ final class SimulationRun {
                     service.replicas().get(replicaIndex),
                     handler,
                     new Position(
-                            attempt.service(), instance, attempt.input(), behaviour, replicaSuffix, path + "/", ""));
+                            attempt.service(), instance, attempt.input(), behaviour, replicaSuffix, path + "/", "", 0));
             isLost |= context.hasCrashed() || crashes.fireFault(FaultKind.CRASH_DURING, path, context);
             responseTimeMs +=
                     faults.hasEffect(FaultEffect.RESPONSE_DELAYED, address) ? destination.serviceDelayMs() : 0;

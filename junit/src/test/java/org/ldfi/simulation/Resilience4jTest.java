@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
@@ -157,6 +158,31 @@ class Resilience4jTest {
                     }))
                     .isEqualTo(new Run(durationMs == 60_000 ? "ok" : "late", true));
         }
+    }
+
+    @Test
+    void retryOfATimeLimiterReachesTheNextReplica() {
+        TimeLimiter limiter = TimeLimiter.of(Duration.ofSeconds(1));
+        Retry retry = Retry.ofDefaults("r");
+        SimulationTarget target = new SimulationTarget(simulation -> simulation
+                .addService("stock", 3, context -> "ok")
+                .setClient(context -> retry.executeCallable(limiter.decorateFutureSupplier(
+                        () -> context.startBranch(branch -> branch.call("stock", 60_000))))));
+
+        assertThat(target.run(new Experiment(1, Request.EMPTY, FaultSet.parse(List.of("crash:stock.0", "crash:stock.1"))))
+                        .passed())
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedFailure
+    void realSleepDoesNotPassADeadline() {
+        assertThat(runService(() -> context -> context.runWithDeadline(1, branch -> {
+                            Thread.sleep(2);
+                            return "ok";
+                        }))
+                        .response())
+                .isNotEqualTo("ok");
     }
 
     @Test
