@@ -91,6 +91,7 @@ final class ReplayCommand extends Subcommand {
             return reportComparison(
                     finding,
                     judgement,
+                    otherSpec != null,
                     finding.cause().hasEarlierFormat()
                             && (isPinnedMesh || (trace.isTargetFailure() && Diagnoses.isRunOf(finding, trace))));
         }
@@ -127,15 +128,20 @@ final class ReplayCommand extends Subcommand {
         }
     }
 
-    private int reportComparison(FindingRecord finding, Judgement judgement, boolean comparesOnlyOutcome) {
+    private int reportComparison(
+            FindingRecord finding, Judgement judgement, boolean isOtherTarget, boolean comparesOnlyOutcome) {
         boolean isSameFailure = judgement.outcome() == finding.kind()
                 && (comparesOnlyOutcome
                         || judgement.reason().equals(finding.reason())
                         || (judgement.isRealTime() && containsFailure(judgement.reason(), finding.reason())));
         String digest = StoreJson.formatDigest(judgement.evidenceDigest());
-        // The evidence of real services varies in times and routing, so it has no digest.
+        // The evidence of real services varies in times and routing, so it has no digest. A changed target has
+        // another digest even if the change is no fix.
         if (isSameFailure
-                && (comparesOnlyOutcome || judgement.notes() != null || digest.equals(finding.evidenceDigest()))) {
+                && (comparesOnlyOutcome
+                        || isOtherTarget
+                        || judgement.notes() != null
+                        || digest.equals(finding.evidenceDigest()))) {
             getOut().println("REPRODUCED: " + InjectCommand.describeJudgement(judgement));
             if (comparesOnlyOutcome && !judgement.reason().equals(finding.reason())) {
                 getOut().println("An earlier release reported this run as "

@@ -174,6 +174,23 @@ class RunCommandTest {
     }
 
     @Test
+    void changeThatIsNoFixStillReproducesTheFinding(@TempDir Path meshDirectory) throws IOException {
+        String text = """
+                version: 1
+                entry: {call: shop.buy, timeout_ms: 5000}
+                services:
+                  shop: {endpoints: {buy: {steps: [{call: bank.pay, timeout_ms: 300}]}}}
+                  bank: {endpoints: {pay: {}}}
+                """;
+        Path mesh = Files.writeString(meshDirectory.resolve("mesh.yaml"), text);
+        runLdfi("run", mesh, "--include", "drop-request:*/bank*", "--output", output)
+                .assertExitCode(ExitCode.FINDINGS);
+        Files.writeString(mesh, text.replace("300", "600"));
+
+        runLdfi("replay", output, readResult().findings().get(0).id(), mesh).assertExitCode(ExitCode.OK);
+    }
+
+    @Test
     void requestThatFailsWithNoFaultIsAFindingWithAnEmptySet(@TempDir Path meshDirectory) throws IOException {
         Path mesh = Files.writeString(meshDirectory.resolve("slow.yaml"), """
                 version: 1

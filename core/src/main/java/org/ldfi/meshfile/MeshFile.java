@@ -25,7 +25,7 @@ public final class MeshFile {
                         new ScopeLimit(
                                 "imported-model",
                                 "",
-                                "the real system: this is a model that was imported from traces, and each finding lists the assumed values that it rests on"))
+                                "the real system: this is a model that was imported from traces, and the reports list the assumed values of each finding"))
                 .filter(limit -> text.contains(IMPORT_MARKER));
     }
 

@@ -141,7 +141,8 @@ final class SimulationRun {
             throw recordInvalidUse("a run made more than " + MAX_ATTEMPT_COUNT + " attempts; limit the retries of '"
                     + attempt.service() + "'");
         }
-        int replicaIndex = (attempt.caller().replicaOffset() + attempt.number() - 1) % service.replicas().size();
+        int replicaIndex = (attempt.caller().replicaOffset() + attempt.number() - 1)
+                % service.replicas().size();
         String instance = attempt.service() + "." + replicaIndex;
         String behaviour = attempt.service() + ":" + attempt.input().length() + ":" + attempt.input();
         String replicaSuffix = service.hasEqualReplicas() ? "" : " on " + instance;

@@ -169,7 +169,8 @@ class Resilience4jTest {
                 .setClient(context -> retry.executeCallable(limiter.decorateFutureSupplier(
                         () -> context.startBranch(branch -> branch.call("stock", 60_000))))));
 
-        assertThat(target.run(new Experiment(1, Request.EMPTY, FaultSet.parse(List.of("crash:stock.0", "crash:stock.1"))))
+        assertThat(target.run(new Experiment(
+                                1, Request.EMPTY, FaultSet.parse(List.of("crash:stock.0", "crash:stock.1"))))
                         .passed())
                 .isTrue();
     }

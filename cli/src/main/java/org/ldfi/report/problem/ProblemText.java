@@ -101,7 +101,7 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Diagnosis diagn
                 "Give the calls that fill " + key.subject() + " a shorter timeout, or a bulkhead of their own.";
             case MISSED_DEADLINE ->
                 location + "raise the deadline of " + describeDeadlineStep()
-                        + " above the timeouts and retries within it, or shorten those.";
+                        + " above the timeouts and retries within it, or shorten those. If every attempt can fail, add a fallback too.";
             case FAILING_STEP ->
                 location + "let " + describeStep() + " fall back to a partial answer where it now returns "
                         + key.detail() + ".";
