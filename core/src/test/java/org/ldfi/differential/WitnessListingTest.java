@@ -21,10 +21,19 @@ class WitnessListingTest {
 
     @Test
     void listingsByGroupsOfHypothesesGiveTheAnswerOfTheOracle() {
+        checkCases(JobLimits.DIVIDED_LISTINGS);
+    }
+
+    @Test
+    void listingsInLanesGiveTheAnswerOfTheOracle() {
+        checkCases(JobLimits.LISTINGS);
+    }
+
+    private static void checkCases(JobLimits limits) {
         List<DifferentialCase.Summary> summaries = LongStream.range(FIRST_SEED, FIRST_SEED + CASE_COUNT)
                 .parallel()
                 .mapToObj(WitnessListingTest::generateCase)
-                .map(each -> each.checkAndDescribe(checked -> checked.checkCase(JobLimits.DIVIDED_LISTINGS)))
+                .map(each -> each.checkAndDescribe(checked -> checked.checkCase(limits)))
                 .toList();
 
         assertThat(summaries).anyMatch(summary -> summary.failingSetCount() > 0);
