@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.ldfi.lineage.graph.Rule;
+import org.ldfi.solver.guarded.bounds.Bound;
 import org.ldfi.solver.guarded.family.SoughtHypotheses;
 import org.ldfi.solver.guarded.proto.HypothesisGroup;
 import org.ldfi.solver.guarded.proto.Job;
@@ -17,10 +18,13 @@ import org.ldfi.solver.guarded.proto.Job;
  * Divides the hypotheses that the bounds cannot rule out into the goals of separate family searches. A search divides its faults wherever
  * one of its hypotheses is undecided, so the divisions for independent hypotheses would multiply.
  *
- * <p>The hypotheses that need a true counter test or several shared faults are not independent: the same few busy instances leave all of
- * them undecided. Each search would repeat those divisions, so the first group has them all.
+ * <p>The hypotheses that need a true counter test are not independent: the same few busy instances leave all of them undecided. Where they
+ * are common, that also holds for those that need several shared faults. Each search would repeat those divisions, so the first group has them all.
  */
 final class HypothesisGroups {
+    /** With more hypotheses that need several shared faults for each one that needs a counter, the counters cause few divisions. */
+    private static final int MAX_SHARED_KEYS_PER_COUNTED_KEY = 4;
+
     private HypothesisGroups() {}
 
     /** Returns groups that hold the earliest hypothesis of each set of the job's size, unless the job names it as witnessed. */
@@ -52,10 +56,7 @@ final class HypothesisGroups {
                 }
             }
         }
-        LongSet independentKeys = new LongOpenHashSet();
-        witnessPaths.getProposals().stream()
-                .filter(proposal -> !proposal.witnessPath().needsInteraction())
-                .forEach(proposal -> independentKeys.add(proposal.hypothesisKey()));
+        LongSet independentKeys = findIndependentKeys(witnessPaths);
         Map<Integer, HypothesisGroup.Builder> groups = new TreeMap<>();
         int independentCount = 0;
         for (Map.Entry<Long, List<Rule>> entry : rulesByKey.entrySet()) {
@@ -65,6 +66,23 @@ final class HypothesisGroups {
             entry.getValue().forEach(rule -> group.addRuleIndexes(rule.index).addKeys(key));
         }
         return groups.values().stream().map(HypothesisGroup.Builder::build).toList();
+    }
+
+    private static LongSet findIndependentKeys(WitnessPathMap witnessPaths) {
+        LongSet allKeys = new LongOpenHashSet();
+        LongSet uncountedKeys = new LongOpenHashSet();
+        LongSet singleFaultKeys = new LongOpenHashSet();
+        for (WitnessPathMap.Proposal proposal : witnessPaths.getProposals()) {
+            allKeys.add(proposal.hypothesisKey());
+            if (proposal.witnessPath().sumCounts(Bound::getAssumedCount) == 0) {
+                uncountedKeys.add(proposal.hypothesisKey());
+                if (proposal.witnessPath().sumCounts(Bound::getSharedCount) <= 1) {
+                    singleFaultKeys.add(proposal.hypothesisKey());
+                }
+            }
+        }
+        int countedKeyCount = allKeys.size() - uncountedKeys.size();
+        return MAX_SHARED_KEYS_PER_COUNTED_KEY * countedKeyCount >= uncountedKeys.size() - singleFaultKeys.size() ? singleFaultKeys : uncountedKeys;
     }
 
     /** Returns those of {@code keys} that a search for {@code group} needs to know. */

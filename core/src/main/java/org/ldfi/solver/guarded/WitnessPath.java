@@ -2,6 +2,7 @@ package org.ldfi.solver.guarded;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Rule;
@@ -70,15 +71,13 @@ final class WitnessPath {
         return cost < ASSUMPTION_COST;
     }
 
-    /** Returns whether the witness path needs a true counter test or several shared faults. */
-    boolean needsInteraction() {
-        int sharedCount = 0;
-        int assumedCount = 0;
+    /** Returns the sum of {@code getCount} over the bounds on the witness path. */
+    int sumCounts(ToIntFunction<Bound> getCount) {
+        int sum = 0;
         for (Segment segment = lastSegment; segment != null; segment = segment.previous()) {
-            sharedCount += segment.bound().getSharedCount();
-            assumedCount += segment.bound().getAssumedCount();
+            sum += getCount.applyAsInt(segment.bound());
         }
-        return assumedCount > 0 || sharedCount > 1;
+        return sum;
     }
 
     /** Continues with the runs of {@code bound}. See {@link Segment} for {@code testOwner}. */
