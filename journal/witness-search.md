@@ -65,7 +65,4 @@ fix too was made with the target in hand.
 
 - k=3 without probes was not run to its end on any architecture.
 - playback.yaml with flat attempts and no promise was stopped in its eighth round, with 26 planned witnesses within k. A listing of size 3 costs 1,200 million units there.
-- One pass for both witnesses and failures. Their goals divide differently, and the groups are what makes the first affordable.
-- Keeping the proof that a hypothesis is out of reach from one round to the next. Each round repeats it.
-- With probes, first-night-saga spends from 42 s to about 145 s on 32 idle cores in the listing of size 3, which yields one experiment.
-- With probes, linkedin-parseq keeps 78 hypotheses of two joins that neither a probe nor a plan reaches, and so needs a listing of each size.
+- [Deferred families](deferred-families.md) has the later changes to the listings.

@@ -25,6 +25,11 @@ final class HypothesisGroups {
     /** With more hypotheses that need several shared faults for each one that needs a counter, the counters cause few divisions. */
     private static final int MAX_SHARED_KEYS_PER_COUNTED_KEY = 4;
 
+    /** The job's group size is that for so many shared faults, and for sets of this size. */
+    private static final double REFERENCE_SHARED_FAULT_COUNT = 500;
+
+    private static final int REFERENCE_SIZE = 3;
+
     private HypothesisGroups() {}
 
     /** Returns groups that hold the earliest hypothesis of each set of the job's size, unless the job names it as witnessed. */
@@ -59,13 +64,23 @@ final class HypothesisGroups {
         LongSet independentKeys = findIndependentKeys(witnessPaths);
         Map<Integer, HypothesisGroup.Builder> groups = new TreeMap<>();
         int independentCount = 0;
+        int groupSize = chooseGroupSize(workspace, job);
         for (Map.Entry<Long, List<Rule>> entry : rulesByKey.entrySet()) {
             long key = entry.getKey();
-            int groupIndex = independentKeys.contains(key) ? independentCount++ / job.getMaxGroupSize() : 0;
+            int groupIndex = independentKeys.contains(key) ? independentCount++ / groupSize : 0;
             HypothesisGroup.Builder group = groups.computeIfAbsent(groupIndex, absent -> HypothesisGroup.newBuilder());
             entry.getValue().forEach(rule -> group.addRuleIndexes(rule.index).addKeys(key));
         }
         return groups.values().stream().map(HypothesisGroup.Builder::build).toList();
+    }
+
+    /**
+     * A search divides each factor into p parts whatever its goal, and into one more for each of its g hypotheses. So each hypothesis costs about
+     * (p + g)^size / g, which is least for g = p / (size - 1). Most of those parts are pools. For single faults there is no limit.
+     */
+    private static int chooseGroupSize(Workspace workspace, Job job) {
+        double poolFactor = Math.max(1, workspace.listUndecidedSharedFaults().size() / REFERENCE_SHARED_FAULT_COUNT);
+        return (int) Math.ceil(job.getMaxGroupSize() * poolFactor * (REFERENCE_SIZE - 1) / (job.getSize() - 1.0));
     }
 
     private static LongSet findIndependentKeys(WitnessPathMap witnessPaths) {
@@ -82,7 +97,9 @@ final class HypothesisGroups {
             }
         }
         int countedKeyCount = allKeys.size() - uncountedKeys.size();
-        return MAX_SHARED_KEYS_PER_COUNTED_KEY * countedKeyCount >= uncountedKeys.size() - singleFaultKeys.size() ? singleFaultKeys : uncountedKeys;
+        return MAX_SHARED_KEYS_PER_COUNTED_KEY * countedKeyCount >= uncountedKeys.size() - singleFaultKeys.size()
+                ? singleFaultKeys
+                : uncountedKeys;
     }
 
     /** Returns those of {@code keys} that a search for {@code group} needs to know. */
