@@ -38,7 +38,7 @@ On the simulated clock of `RoundBenchmark`, one run each:
 | --- | --- | --- | --- |
 | The last row above | 1,637; 425 | 529; 460 | 349; 564 |
 | With speculation | 1,442; 395 | 457; 458 | 339; 588 |
-| **Chosen** without probes: that, with the witnesses spread over all packs | 1,373; 400 | 453; 461 | 310; 590 |
+| **Chosen** without probes, from 16 workers on: that, with the witnesses spread over all packs | 1,373; 400 | 453; 461 | 310; 590 |
 
 In lock step, four waves a round took playback.yaml 1,609, 666 and 435 s on 10, 50 and 100 workers, and one wave 1,339, 432 and 319 s.
 

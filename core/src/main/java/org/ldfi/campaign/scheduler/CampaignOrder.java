@@ -1,7 +1,6 @@
 package org.ldfi.campaign.scheduler;
 
 import java.util.Collection;
-import org.ldfi.campaign.SubmissionKeys;
 import org.ldfi.campaign.proto.Tenant;
 import org.ldfi.campaign.state.WorkerShares;
 
@@ -65,21 +64,16 @@ final class CampaignOrder {
             queue.share.campaignVirtualTimeUs = queue.virtualTimeUs;
         } else if (queue.usedTimeUs - queue.usedTimeBeforeTurnUs > TURN_US * liveSlotCount) {
             queue.usedTimeBeforeTurnUs = queue.usedTimeUs;
-            String wholeKey = getWholeKey(queue);
             queues.stream()
-                    .filter(other -> getWholeKey(other).equals(wholeKey))
+                    .filter(other -> other.wholeKey.equals(queue.wholeKey))
                     .forEach(part -> part.turnNumber = ++turnCount);
         }
-    }
-
-    private static String getWholeKey(CampaignQueue queue) {
-        String key = queue.campaign.getDefinition().getSubmissionKey();
-        return SubmissionKeys.findWholeKey(key).orElse(key);
     }
 
     /**
      * A short campaign between two rounds has no task for a moment. If a larger one then filled its slots with long
      * experiments, each of its rounds would wait for those to end; so its recent demand stays reserved, up to its share.
+     * The parts of one campaign reserve nothing from each other, since only the last one's end counts.
      */
     boolean needsReservedSlot(TaskEntry entry, int liveSlotCount, long nowMs) {
         CampaignQueue queue = entry.queue;
@@ -97,7 +91,7 @@ final class CampaignOrder {
         int missingCount = 0;
         for (CampaignQueue other : queues) {
             freeSlotCount -= other.slotLeaseCount;
-            if (!other.equals(queue)
+            if (!other.wholeKey.equals(queue.wholeKey)
                     && other.isShort()
                     && other.isRunning()
                     && other.share.costFactor <= queue.share.costFactor) {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.SubmissionKeys;
 import org.ldfi.campaign.Timeline;
 import org.ldfi.campaign.state.Campaign;
 import org.ldfi.campaign.state.FailureWitnesses;
@@ -51,6 +52,8 @@ final class CampaignQueue implements TaskListener {
     final Campaign campaign;
     final Search search;
     final WaitTimer waitTimer;
+    /** The submission key of the campaign of which this is a part, or else its own. */
+    final String wholeKey;
     /** {@link CampaignOrder} replaces it with the share of all campaigns that have the same tenant. */
     TenantShare share;
 
@@ -93,6 +96,8 @@ final class CampaignQueue implements TaskListener {
         this.peakDemandMs = nowMs;
         this.campaign = campaign;
         this.search = campaign.getSearch();
+        String key = campaign.getDefinition().getSubmissionKey();
+        this.wholeKey = SubmissionKeys.findWholeKey(key).orElse(key);
         this.waitTimer = new WaitTimer(campaign, nowMs);
         this.share = new TenantShare(campaign.getTenant());
         this.experimentCost = new CostEstimate(

@@ -5,7 +5,8 @@ import org.ldfi.campaign.EventLoop;
 
 /**
  * Chooses how many slots a worker uses and how many campaigns it holds. A nearly full heap halves both numbers, and
- * each quiet period adds one, as TCP does with its congestion window. Only the event loop calls it.
+ * each quiet period adds one, as TCP does with its congestion window. While it holds more campaigns than it uses slots, it keeps
+ * the slots. Only the event loop calls it.
  */
 final class MemoryGovernor {
     /** Above this, G1 lacks the free space to collect concurrently, and stops the process for seconds. */
@@ -77,6 +78,10 @@ final class MemoryGovernor {
         long nowMs = loop.getTimeMs();
         double liveFraction = heap.pollLiveFraction().orElse(0);
         if (liveFraction > MAX_LIVE_FRACTION) {
+            if (slotLimit > 1 && campaignCount.getAsInt() > slotLimit && liveFraction <= EXHAUSTED_LIVE_FRACTION) {
+                lowerCampaignLimit();
+                return Pressure.HIGH;
+            }
             if (!isShort || slotLimit > 1) {
                 startWindow();
             }
@@ -93,10 +98,14 @@ final class MemoryGovernor {
 
     void lowerLimit() {
         slotLimit = Math.max(1, slotLimit / 2);
-        loweredCampaignLimit = Math.max(1, campaignCount.getAsInt() / 2);
-        loweredAtMs = loop.getTimeMs();
+        lowerCampaignLimit();
         isShort = true;
         lastChangeMs = loop.getTimeMs();
+    }
+
+    private void lowerCampaignLimit() {
+        loweredCampaignLimit = Math.max(1, campaignCount.getAsInt() / 2);
+        loweredAtMs = loop.getTimeMs();
     }
 
     private boolean isThrashing(long nowMs) {

@@ -479,7 +479,9 @@ final class JobPlanner {
         boolean fillsOneWave = waveSize < Integer.MAX_VALUE;
         boolean savesRounds = fillsOneWave && options.packing() == SearchOptions.Packing.AUTO;
         int maxCount = isRoundExpensive() ? countSlowPacks() : Integer.MAX_VALUE;
-        boolean isSlowInjection = isRoundExpensive() && !shouldProbe();
+        // With a smaller share, the packs wait for workers and not for the slowest of them.
+        boolean isSlowInjection =
+                isRoundExpensive() && !shouldProbe() && context.getWorkerShare() >= MIN_SLOW_PACK_COUNT;
         int spreadCount = savesRounds
                 ? waveSize
                         - Math.min(lastDeferredCount + context.countWaitingConfirmations(), (int)

@@ -143,6 +143,21 @@ class SchedulingTest {
     }
 
     @Test
+    void noSlotIsReservedForAShortPartOfTheSameCampaign() {
+        long largeId = cluster.submit(defineFanOut("large", 200, 1)
+                .setSubmissionKey(SubmissionKeys.formatPartKey("night", 0))
+                .setExperimentDelayMs(DELAY_MS));
+        cluster.simulator.runFor(DELAY_MS / 2);
+        cluster.submit(defineFanOut("small", 2, 1)
+                .setSubmissionKey(SubmissionKeys.formatPartKey("night", 1))
+                .setExperimentDelayMs(10 * DELAY_MS));
+
+        cluster.simulator.runFor(2 * DELAY_MS);
+
+        assertThat(cluster.getStatus(largeId).getSummary().getExperimentCount()).isEqualTo(WORKER_COUNT);
+    }
+
+    @Test
     void solverJobsRunBesideExperimentsThatOccupyEverySlot() {
         submitFanOut("large", 200);
         cluster.simulator.runFor(DELAY_MS + 1_000);

@@ -36,6 +36,25 @@ class WorkerMemoryTest {
         assertThat(countLiveSlots()).isEqualTo(8);
     }
 
+    @Test
+    void aWorkerUnloadsIdleCampaignsBeforeItGivesUpASlot() {
+        SimulatedWorker worker = cluster.addWorker(2);
+        int[] heldCount = {0};
+        worker.pollRequestListener = poll -> heldCount[0] = poll.getCampaignsCount();
+        for (int index = 0; index < 4; index++) {
+            cluster.submit(cluster.defineCampaign("slow-" + index, Meshes.EXAMPLE, 2, SearchOptions.Mode.WHOLE_RUN)
+                    .setExperimentDelayMs(10_000));
+        }
+        cluster.simulator.runUntil(() -> heldCount[0] == 4, 60_000);
+
+        for (int expectedCount : new int[] {2, 1}) {
+            worker.heap.collectGarbage(0.9);
+            cluster.simulator.runFor(2_500);
+            assertThat(heldCount[0]).isEqualTo(2);
+            assertThat(countLiveSlots()).isEqualTo(expectedCount);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"70, STOP_REASON_COMPLETE", "90, STOP_REASON_INTERNAL_ERROR"})
     void theLastSolverJobIsAbortedOnlyIfCollectionsTakeMostOfTheTime(int collectionPercent, StopReason expectedReason) {
