@@ -44,10 +44,10 @@ chance of missing a contradiction stays at 2^-64 for each.
 - **Spans as parallel arrays, from the emulator to the reducer.** That is the way to the floors. It would replace `Span` in every target,
   for about 8 of the campaign's 83 CPU seconds and under 0.3 s of its wall time.
 
-## Open: a warm start is slower on the emulator
+## A warm start was slower on the emulator
 
 `run --baseline` took 46 s on a mesh of 1,000 services whose cold run took 22 s. Its first round runs every guess against an empty
 lineage, so each result carries its whole trace's alternatives. On a mesh of 300 services (seed 4103, 12,000 points, k=1) the log was
 507 MB against 20 MB, for the same 478 experiments, in 2 rounds against 10. With a slow target the rounds matter more. Running the
 fault-free guesses one round ahead should remove most of it; that was not tried. The first round now holds
-at most one guess for each worker; evidence-by-endpoint.md has what remains.
+no guess that returns a trace; dense-waves.md has the figures. These two meshes were not run again.
