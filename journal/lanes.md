@@ -43,8 +43,9 @@ With 1, 3 and 10 analyses as the limit, part of istio-layered took 24, 30 and ov
 ## Wrong guesses
 
 - **That lanes would gain 3 to 5 times on the whole search.** They gained 100 to 1,000 times on single sets, and 1.3 to 2 times in all. The time moved to undecided families; see [windows from none](windows-from-none.md).
+- Clearing the arrays between two sets bounded nothing: one set can need thousands, and four threads ran out of a heap of 512 MiB. Now a fixed number are reused.
 - The first hash of a mask was 0 for the mask with only lane 0, as is that of all lanes. Three large meshes kept their checksums, and the first small case failed.
 
 ## What is not built
 
-Bulkheads and mid-run crashes have no lanes, so their single sets are still derived class by class. A set derives 50 to 500 spans at about 0.6 µs each, and four of five only pass a result on.
+A program with a bulkhead has no lanes, so its single sets are still derived class by class. A set derives 50 to 500 spans at about 0.6 µs each, and four of five only pass a result on.

@@ -1,6 +1,5 @@
 package org.ldfi.solver.guarded.family;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A direct-mapped cache from well-mixed 64-bit hashes to objects. An insertion may evict any entry. */
@@ -34,10 +33,6 @@ final class LaneCache<T> {
             }
         }
         store(key, value);
-    }
-
-    void clear() {
-        Arrays.fill(values, null);
     }
 
     private void store(long key, @Nullable Object value) {

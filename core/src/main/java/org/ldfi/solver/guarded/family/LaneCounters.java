@@ -14,7 +14,7 @@ import org.ldfi.solver.guarded.family.Program.Threshold;
 
 /** For each threshold, the time at which each lane reaches it in the last run. Every counter test follows from those. One thread uses an instance. */
 final class LaneCounters {
-    private static final int CACHE_CAPACITY = 1 << 11;
+    private static final int MIN_CACHE_CAPACITY = 128;
 
     /** Follows every time. It has one bit, which no time has. */
     private static final int NEVER = RunGraph.MAX_MS + 1;
@@ -43,14 +43,15 @@ final class LaneCounters {
     /** A bit set of the thresholds that some lane reaches. */
     private final long[] reachedThresholds;
 
-    private final LaneCache<Crossing> crossingsByAdditions = new LaneCache<>(CACHE_CAPACITY);
+    private final LaneCache<Crossing> crossingsByAdditions;
     private final List<Addition> additions = new ArrayList<>();
     private final List<int[]> sortedTimes = new ArrayList<>();
     private final int[] neverTimes;
     private final long[] laneKeys;
-    private long allocatedSize;
 
-    LaneCounters(Program program, LaneArrays arrays) {
+    /** @param maxSize the memory for cached crossings, in ints */
+    LaneCounters(Program program, LaneArrays arrays, int maxSize) {
+        crossingsByAdditions = new LaneCache<>(Math.max(MIN_CACHE_CAPACITY, maxSize / arrays.laneCount));
         this.program = program;
         this.arrays = arrays;
         List<Threshold> thresholds = program.thresholds;
@@ -67,16 +68,6 @@ final class LaneCounters {
         Arrays.fill(neverTimes, NEVER);
         laneKeys = new long[arrays.laneCount];
         Arrays.setAll(laneKeys, lane -> Keys.combine(lane, 0));
-    }
-
-    /** Returns the number of ints that have been allocated since the last {@link #clear}. */
-    long getUsedSize() {
-        return allocatedSize;
-    }
-
-    void clear() {
-        crossingsByAdditions.clear();
-        allocatedSize = 0;
     }
 
     Crossing[] copyCrossings() {
@@ -122,7 +113,7 @@ final class LaneCounters {
         }
         return time.minMs() > crossing.maxMs
                 ? crossing.lanes
-                : arrays.findEarlier(crossing.timesMs, 0, crossing.hash, time);
+                : arrays.findEarlier(crossing.timesMs, crossing.hash, time);
     }
 
     /** Returns a hash of what decides the tests of {@code run} if it starts at {@code start}. It is 0 if they are all false. */
@@ -257,7 +248,6 @@ final class LaneCounters {
             arrays.kernels.selectMin(sortedTimes.get(0), inserted, 0, sortedTimes.get(0));
             arrays.loopCount += 1 + Math.min(index, rank);
         }
-        allocatedSize += arrays.laneCount;
         return sortedTimes.get(rank - 1).clone();
     }
 

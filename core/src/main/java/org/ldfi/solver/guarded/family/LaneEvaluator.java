@@ -43,7 +43,6 @@ final class LaneEvaluator {
     final LaneArrays arrays;
     final LaneCounters counters;
 
-    private final int maxSize;
     private final ActiveFaults sharedFaults;
     private final LaneRules rules = new LaneRules(this);
     private final LaneAdditions.Merger merger;
@@ -64,9 +63,8 @@ final class LaneEvaluator {
     /** @param maxSize the memory for caches, in ints */
     LaneEvaluator(Program program, int maxSize) {
         this.program = program;
-        this.maxSize = maxSize;
-        arrays = new LaneArrays(program.classCount);
-        counters = new LaneCounters(program, arrays);
+        arrays = new LaneArrays(program.classCount, maxSize / 4);
+        counters = new LaneCounters(program, arrays, maxSize / 16);
         sharedFaults = new ActiveFaults(program);
         merger = new LaneAdditions.Merger(program.shapesByCounter.length);
         runsByInputs = new LaneCache<>(maxSize / 16 / INTS_PER_RUN);
@@ -81,14 +79,9 @@ final class LaneEvaluator {
                 + arrays.loopCount * arrays.laneCount / LANES_PER_WORK_UNIT;
     }
 
-    /** Makes the fixed {@code pools} the shared faults of all further runs, and {@code points} their mid-run crashes. The earlier runs become invalid. */
+    /** Makes the fixed {@code pools} the shared faults of all further runs, and {@code points} their mid-run crashes. */
     void selectPools(List<Family.Factor> pools, List<Family.Factor> points) {
         WorkMeter.checkInterrupt();
-        if (arrays.getUsedSize() + counters.getUsedSize() > maxSize / 2) {
-            runsByInputs.clear();
-            arrays.clear();
-            counters.clear();
-        }
         sharedFaults.selectPools(pools, points);
         crashes = null;
     }

@@ -3,7 +3,6 @@ package org.ldfi.solver.guarded.family;
 import static org.ldfi.solver.guarded.family.RunGraph.MAX_MS;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One time for each lane: the value of {@code expression} plus {@code shiftMs}, within the range from {@code minMs} to {@code maxMs}. The
@@ -36,8 +35,6 @@ record LaneTimes(Expression expression, int shiftMs, int minMs, int maxMs) {
         final int distanceMs;
         final LaneMask mask;
         final long hash;
-
-        int @Nullable [] values;
 
         private Expression() {
             operator = Operator.ZERO;
