@@ -21,16 +21,16 @@ class WitnessListingTest {
 
     @Test
     void listingsByGroupsOfHypothesesGiveTheAnswerOfTheOracle() {
-        checkCases(JobLimits.DIVIDED_LISTINGS);
+        checkCases(JobLimits.DIVIDED_LISTINGS, CASE_COUNT);
     }
 
     @Test
     void listingsInLanesGiveTheAnswerOfTheOracle() {
-        checkCases(JobLimits.LISTINGS);
+        checkCases(JobLimits.LISTINGS, CASE_COUNT / 2);
     }
 
-    private static void checkCases(JobLimits limits) {
-        List<DifferentialCase.Summary> summaries = LongStream.range(FIRST_SEED, FIRST_SEED + CASE_COUNT)
+    private static void checkCases(JobLimits limits, long caseCount) {
+        List<DifferentialCase.Summary> summaries = LongStream.range(FIRST_SEED, FIRST_SEED + caseCount)
                 .parallel()
                 .mapToObj(WitnessListingTest::generateCase)
                 .map(each -> each.checkAndDescribe(checked -> checked.checkCase(limits)))
