@@ -56,3 +56,16 @@ worker was evicted, ran short or had a full collection. The longest pause was 0.
 - I suspected a starved heartbeat thread, and machines out of memory. Locally the pauses explain every eviction. Why three machines were
   lost is still unknown.
 - I expected a small cache of bounds to cost time. It saves as much in collections.
+
+## A large lineage in 512 MiB
+
+first-night-regional (seed 5) has 546,000 states and 141,000 nodes. Its lineage takes about 200 MB, and its bounds 140 MB for three faults and 320 MB for all three budgets.
+Each row adds to the one before, and is one run on a local cluster with `-Xmx512m` for each worker.
+
+| design | workers | result |
+| --- | --- | --- |
+| The bounds have a soft reference of their own, so a family job does not keep them. | 2 | `internal-error` in the last round: the searches by rule fill the heap. |
+| Listings replace those searches if the bounds of all budgets would not fit, and names are interned. | 3 | Complete up to two faults, and in size 3 when stopped after 300 s. |
+| The same | 24 | `internal-error` in size 2: a run graph could not grow. |
+
+The run graph now takes its share of what the lineage leaves, and a failed growth divides the family.

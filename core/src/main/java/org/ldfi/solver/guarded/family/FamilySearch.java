@@ -24,8 +24,11 @@ import org.ldfi.solver.guarded.proto.FamilyMessage;
  * any division is sound. One thread uses an instance.
  */
 public final class FamilySearch {
-    /** The graphs of all threads together take at most this part of the heap. Their memo tables take less than that again. */
+    /** The graphs of all threads together take at most this part of the free heap. Their memo tables take less than that again. */
     private static final int HEAP_DIVISOR = 4;
+
+    /** What the lineage and the program take for each node; journal/worker-memory.md. */
+    private static final long BYTES_PER_NODE = 2000;
 
     /** In ints. A larger graph saves few evaluations, and leaves the processor's caches. */
     private static final int MAX_GRAPH_SIZE = 16 << 20;
@@ -70,7 +73,8 @@ public final class FamilySearch {
         this.program = program;
         this.meter = meter;
         Runtime runtime = Runtime.getRuntime();
-        long maxSize = runtime.maxMemory() / HEAP_DIVISOR / runtime.availableProcessors() / Integer.BYTES;
+        long freeBytes = runtime.maxMemory() - BYTES_PER_NODE * program.nodeCount;
+        long maxSize = freeBytes / HEAP_DIVISOR / runtime.availableProcessors() / Integer.BYTES;
         int size = (int) Math.max(MIN_GRAPH_SIZE, Math.min(MAX_GRAPH_SIZE, maxSize));
         graph = new RunGraph(size);
         analyzer = new Analyzer(program, graph);

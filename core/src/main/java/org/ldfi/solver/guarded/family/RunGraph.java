@@ -119,7 +119,7 @@ final class RunGraph {
     /** The faults, by region, that the operations with this index plus one do not reach. */
     private final List<FaultTrie[]> missedFaults = new ArrayList<>();
 
-    private final int maxSize;
+    private int maxSize;
     private int[] memory = new int[INITIAL_SIZE];
     private int size = SLOT_SIZE;
     private long clearedSize;
@@ -168,7 +168,16 @@ final class RunGraph {
             if (start + count > maxSize) {
                 throw new TooLargeException();
             }
-            memory = Arrays.copyOf(memory, (int) Math.min(maxSize, 2L * (start + count)));
+            try {
+                memory = Arrays.copyOf(memory, (int) Math.min(maxSize, 2L * (start + count)));
+            } catch (OutOfMemoryError error) {
+                if (memory.length < MIN_CLEARED_SIZE) {
+                    throw error;
+                }
+                // A small heap may lack one free block of this size. The present array is then the limit.
+                maxSize = memory.length;
+                throw new TooLargeException();
+            }
         }
         size = start + count;
         return start;
