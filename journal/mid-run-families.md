@@ -26,6 +26,10 @@ instance's counter, and windows, the order check and the divisions apply unchang
 | change | case | before | after |
 | --- | --- | --- | --- |
 | Pools of instances and regions of points | playback.yaml, every kind, k=2, `ldfi run` on 32 idle cores, one run each | 191 s, 4,727 CPU s | 14.5 s, 147 CPU s |
+| The lanes derive mid-run crashes (not measured apart from other changes) | the same | 14.5 s | 14.6 s |
+
+Both builds list the same 843 sets for the first request. The lanes are meant for meshes with hundreds of classes, where each failing set was derived once for each class; playback.yaml has 8.
+Neither such a mesh nor three faults has been timed.
 
 ## A wrong answer on the way
 
