@@ -19,6 +19,9 @@ Single runs on recorded lineages, for a fixed random part of size 3, in CPU s on
 | With the sets of one crash too | | | unfinished at 30 |
 | The same, and for regions too | 23 | | 18 |
 
+With lanes and this change, all of size 2 takes 33 CPU s on aws-cells (an estimated 800 or more before), 17 on finagle-hydration (50) and 54 on istio-layered (110).
+With lanes alone, on 32 idle cores, monzo-ledger took 91 s. finagle-hydration, istio-layered and first-night-regional were unfinished at a limit of 100 s, and used only 52 to 77% of the cores; why is not known.
+
 - **Opening counts.** A budget of 5 is refused only at a sixth retry. Undecided families of two crashes and any drop fell from 2.9% to 2.3% on finagle-hydration.
 - **At most 24 new windows in a pass.** Two drops can open any of linkedin-parseq's 348 breakers. With 8, its undecided visits took 46 ms for 184, and the other meshes were up to 6% slower.
 
