@@ -29,7 +29,7 @@ the listing was repeated. The machine was loaded, so the tables give *units* of 
 | **Deferred families** | the same, until no witness is left | 510 million in each of 4 rounds (not run) | 510, 77, 14 and under 1 million |
 | Lanes for small families, with a sample class for each hypothesis | the same | 4 rounds, 601 million | 3 rounds: 154, 21 and 1 million |
 | | the same: hypotheses found in the first round | 234 of 350 | 358 of 368 |
-| A hash table in `CounterBounds.countUsers` | first-night-saga seed 5, size 2 | 41 CPU s | 34 |
+| A hash table in `CounterBounds.countUsers` | first-night-saga seed 5, size 2 | 41 CPU s | 34, on a slightly later build |
 | Probes leave a rule with many counter tests after 8 hypotheses for each | the same | 53 million | 39 million |
 | | the same: failing sets of size 1 | 11 million before the lanes | under 1 million with them |
 | Groups grow with the shared faults, and shrink with the size | a small flow of the generated company, size 2 | 41 and 37 million for two groups | 42 million for one |
@@ -48,14 +48,18 @@ This needs all smaller sizes to be determined. A set with a fault that only a la
 
 - **Dropping the witnessed runs and flagging their tables**, in place of the second bit. Reasoned and not built: the windows would be narrowed without those runs, and could then refute them.
 - **Remembering only the witnessed keys**, and seeking runs that pass them. Not built: it is unsound if a run was set aside for a hypothesis that is not its earliest.
-- **That only the hypotheses behind counters share their divisions.** On finagle-hydration, a group of 64 that need two crashes and no counter cost as much as all others together.
+- **That only the hypotheses behind counters share their divisions.** On finagle-hydration, a group of 64 that need two crashes and no counter had passed 139 million units when it was stopped.
 - **Groups by the crash that a hypothesis needs.** On first-night-monolith a group of 16 crashes took over 30 s, against 2 to 26 s for 64 hypotheses. Their drops multiply too.
 - **Dividing the goal once the crashes are fixed.** For one busy crash and two drops on finagle-hydration, 1 group took 46 million units and 16 took 38. 120 had passed 44 after a quarter.
 - **Evaluating large pools, and first separating the faults that every goal run needs.** On a flow of the generated company it cut the families of two pools to a quarter, and gained no measurable work.
 - **That a bound may take over the requests of one that it covers.** It kept its own witness, which those requests could not have.
 
+With the later changes to the evaluator, the three listings of finagle-hydration took 96, 14 and under 1 million units.
+
 ## What is still slow
 
+- **With probes, two meshes still miss 60 s at k=3.** Through `ldfi run` on 32 cores, in one run each of commit a2927b18, first-night-saga with seed 5 was unfinished after 156 s and 4,176 CPU s, and linkedin-parseq
+  after 101 s and 2,709 CPU s. Both were complete up to two faults. Neither ran to 300 s. On a smaller machine linkedin-parseq went from its probes straight to the failing sets, with no listing.
 - **The first proof of size 3 without probes.** On finagle-hydration it had passed 4,000 million units when it was stopped. A third of its late work was one busy crash with two drops: whether a budget
   runs out between two attempts depends on where each drop is. The client's own hypotheses, such as a timeout with a double charge, took a quarter of one such family. Runs with more faults could observe those.
 - **Witnesses and failures are still two searches.** On first-night-saga each costs about the same, and they share only their upper divisions.
