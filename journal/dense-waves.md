@@ -23,7 +23,7 @@ Each open hypothesis was labelled as new, missed by its pack, or left out for la
 | --- | --- | --- |
 | playback.yaml | 183 s | Five dependent runs; rounds-without-probes.md. |
 | first-night-monolith | about 215 s | Five runs of at least 43 s, if its depth is five too. That was not shown. |
-| first-night-saga | about 330 s | Its 700 confirmations, 120 audits and about 800 packs are 8 waves of 40 s. Fewer packs might do. |
+| first-night-saga | about 330 s | Its 740 confirmations, 110 audits and about 800 packs are 8 waves of 40 s. Fewer packs might do. |
 | first-night-dubbo | 528 s | witness-search.md |
 
 ## What each change gained
@@ -56,6 +56,7 @@ The other changes act on whole campaigns.
 | playback.yaml, k=3 | 243 s, 6 rounds | 234 to 240 s, 6 rounds | 119 s, 3 rounds |
 | hystrix-cached | 307 s, 6 rounds | 288 s, 6 rounds | 173 s, 3 rounds |
 | first-night-monolith | 511 s, 8 rounds | 486 s, 6 rounds, before the last changes | 256 s, 3 rounds |
+| first-night-saga | 589 s, 9 rounds | 463 s, 8 rounds | 311 s, 4 rounds |
 | first-night-dubbo | 860 s, 11 rounds | 619 s, 7 rounds | 431 s, 4 rounds |
 
 The first column is from another simulated clock, with 32 cores for the solver, and the search for witnesses has become cheaper meanwhile.
@@ -78,4 +79,4 @@ The first column is from another simulated clock, with 32 cores for the solver, 
   hold the 120 audits and the 80 sets that lose their evidence, beside 177 witnesses.
 - **Planning behind counters.** The first three rounds of istio-layered and of finagle-hydration take 176 and 211 CPU s of jobs. A third of their witnesses in round 3 are beyond k.
 - first-night-regional's second round writes 83 MB, because most packs discover the same failover.
-- istio-layered, finagle-hydration, grpc-scatter, first-night-saga and first-night-regional were not run to their end here, cold or warm, and no architecture with k=3.
+- istio-layered, finagle-hydration, grpc-scatter and first-night-regional were not run to their end here, cold or warm, and no architecture with k=3.
