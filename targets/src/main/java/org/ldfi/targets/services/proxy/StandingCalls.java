@@ -13,11 +13,6 @@ final class StandingCalls {
     private static final Pattern DIGIT = Pattern.compile("[0-9]");
     private static final Pattern INTEGER = Pattern.compile("[0-9]+");
 
-    private static final Pattern BOOLEAN = Pattern.compile("(?i)true|false");
-
-    /** The service and the method precede this segment of a name. */
-    private static final int ENDPOINT_INDEX = 2;
-
     private final Map<String, Counts> countsByCall = new HashMap<>();
 
     private static final class Counts {
@@ -59,10 +54,7 @@ final class StandingCalls {
         return countsByCall.computeIfAbsent(callName, name -> new Counts());
     }
 
-    /**
-     * A cursor is no boolean and does not decrease. It is a query value, which {@code firstName} may lack, or a path segment that has a digit
-     * or keeps its length. The first segment of a path names the endpoint.
-     */
+    /** A cursor is a path segment or query value that has a digit and does not decrease. {@code firstName} may lack its query parameter. */
     static boolean differsOnlyInCursor(String firstName, String laterName) {
         Map<Object, String> firstValues = parseValues(firstName);
         Map<Object, String> laterValues = parseValues(laterName);
@@ -71,11 +63,8 @@ final class StandingCalls {
                 && laterValues.entrySet().stream().allMatch(later -> {
                     String firstValue = firstValues.getOrDefault(later.getKey(), "");
                     return firstValue.equals(later.getValue())
-                            || ((!(later.getKey() instanceof Integer index)
-                                            || DIGIT.matcher(firstValue).find()
-                                            || (index > ENDPOINT_INDEX
-                                                    && firstValue.length()
-                                                            == later.getValue().length()))
+                            || ((later.getKey() instanceof String
+                                            || DIGIT.matcher(firstValue).find())
                                     && isLaterCursor(firstValue, later.getValue()));
                 });
     }
@@ -84,7 +73,7 @@ final class StandingCalls {
         return (INTEGER.matcher(firstValue).matches()
                         && INTEGER.matcher(laterValue).matches())
                 ? new BigInteger(laterValue).compareTo(new BigInteger(firstValue)) > 0
-                : !BOOLEAN.matcher(laterValue).matches();
+                : DIGIT.matcher(laterValue).find();
     }
 
     /** Returns the query values of {@code callName} by their key, and its other segments by their index. */
