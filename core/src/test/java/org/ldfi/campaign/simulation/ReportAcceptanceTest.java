@@ -27,6 +27,7 @@ import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.state.Discoveries;
 import org.ldfi.campaign.state.FailureWitnesses;
 import org.ldfi.campaign.state.TargetChecks;
+import org.ldfi.lineage.graph.proto.ReusableLineage;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
@@ -286,8 +287,15 @@ class ReportAcceptanceTest extends DeployedTargetTestBase {
         CampaignDefinition.Builder definition =
                 cluster.defineDeployedCampaign("fan-out", Meshes.createFanOut(3), 1, SearchOptions.Mode.GUARDED);
         Experiment guess = new Experiment(1, Request.EMPTY, FaultSet.parse(List.of("crash:leaf0.0")));
-        // Only the first round of a large cluster has guesses.
-        definition.getSearchOptionsBuilder().setWorkerCount(200).addWarmStart(SolverCodec.encodeExperiment(guess));
+        // The first round of a large cluster has the guesses whose evidence was incomplete.
+        definition
+                .getSearchOptionsBuilder()
+                .setWorkerCount(200)
+                .addWarmStart(SolverCodec.encodeExperiment(guess))
+                .setWarmLineage(ReusableLineage.newBuilder()
+                        .addIncompleteGuessIndexes(0)
+                        .build()
+                        .toByteString());
         cluster.checker.comparesWithOracle = false;
         // Plain evidence ends the guarded search, which withdraws the task of the guess.
         cluster.getTarget("fan-out").behaviour = (run, evidence) -> {
