@@ -54,7 +54,7 @@ final class JobPlanner {
     private static final double LISTED_SHARE = 0.25;
 
     /** Other runs, such as confirmations, take at most this share of a wave from the lineage. */
-    private static final double MAX_DISPLACED_SHARE = 0.6;
+    static final double MAX_DISPLACED_SHARE = 0.6;
 
     /** With more planned witnesses than these, most searches would be stopped by their hypotheses. */
     private static final int SEARCH_DEFERRAL_COUNT = 160;

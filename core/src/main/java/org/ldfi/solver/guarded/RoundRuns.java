@@ -142,6 +142,14 @@ final class RoundRuns {
 
     /** Gives the rest of the wave to the excess, the deferred and the spare runs in this order. Returns how many of the first two kinds did not fit. */
     int fillWave() {
+        if (maxCount < Integer.MAX_VALUE) {
+            // The audit of a smaller size may have started during the planning. A run without a worker would take a
+            // second wave.
+            int share = context.getWorkerShare();
+            int otherCount = Math.min(
+                    context.countOpenRuns() - awaitedRuns.size(), (int) (JobPlanner.MAX_DISPLACED_SHARE * share));
+            maxCount = Math.min(maxCount, resultCount + share - otherCount);
+        }
         excessRuns.forEach(this::offerRun);
         deferredRuns.forEach(this::offerRun);
         if (maxCount < Integer.MAX_VALUE || count == 0) {

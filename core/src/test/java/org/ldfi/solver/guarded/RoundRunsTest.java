@@ -1,0 +1,50 @@
+package org.ldfi.solver.guarded;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Request;
+import org.ldfi.solver.Purpose;
+import org.ldfi.solver.StrategyContext;
+
+class RoundRunsTest {
+    private static final int WORKER_COUNT = 200;
+    private static final int WAVE_SIZE = 192;
+
+    private final AtomicInteger openRunCount = new AtomicInteger();
+
+    @ParameterizedTest
+    @CsvSource({"0, 192", "8, 192", "23, 177", "500, 80"})
+    void waveLeavesRoomForTheRunsThatOpenedWhileItWasPlanned(int otherRunCount, int expectedCount) {
+        RoundRuns runs = new RoundRuns(createContext(), 2);
+        runs.setFreeCount(WAVE_SIZE);
+        IntStream.range(0, WORKER_COUNT)
+                .mapToObj(seed -> new Experiment(seed, new Request(Map.of()), FaultSet.EMPTY))
+                .forEach(experiment -> runs.deferRun(new RoundRuns.Run(experiment, Purpose.CANDIDATE, 0)));
+        openRunCount.addAndGet(otherRunCount);
+
+        runs.fillWave();
+
+        assertThat(runs.getAwaitedCount()).isEqualTo(expectedCount);
+    }
+
+    private StrategyContext createContext() {
+        return (StrategyContext) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {StrategyContext.class},
+                (proxy, method, arguments) -> switch (method.getName()) {
+                    case "getWorkerShare" -> WORKER_COUNT;
+                    case "countOpenRuns" -> openRunCount.get();
+                    case "requestExperiment" -> openRunCount.incrementAndGet();
+                    case "countWaitingConfirmations" -> 0;
+                    default -> null;
+                });
+    }
+}
