@@ -21,6 +21,9 @@ final class RoundRuns {
     /** A round waits only this much longer than for most of its runs. */
     static final long MAX_STRAGGLER_DELAY_MS = ExperimentPrice.FULL_DELAY_MS / 12;
 
+    /** About this share of the workers runs copies of the slowest runs of the round before, of which the search does not know. */
+    private static final double COPY_SHARE = 0.03;
+
     private static final double AWAITED_SHARE = 0.9;
     private static final double MAX_DELAYED_SHARE = 0.25;
 
@@ -148,7 +151,7 @@ final class RoundRuns {
             int share = context.getWorkerShare();
             int otherCount = Math.min(
                     context.countOpenRuns() - awaitedRuns.size(), (int) (JobPlanner.MAX_DISPLACED_SHARE * share));
-            maxCount = Math.min(maxCount, resultCount + share - otherCount);
+            maxCount = Math.min(maxCount, resultCount + share - (int) (COPY_SHARE * share) - otherCount);
         }
         excessRuns.forEach(this::offerRun);
         deferredRuns.forEach(this::offerRun);

@@ -21,7 +21,7 @@ class RoundRunsTest {
     private final AtomicInteger openRunCount = new AtomicInteger();
 
     @ParameterizedTest
-    @CsvSource({"0, 192", "8, 192", "23, 177", "500, 80"})
+    @CsvSource({"0, 192", "8, 186", "23, 171", "500, 74"})
     void waveLeavesRoomForTheRunsThatOpenedWhileItWasPlanned(int otherRunCount, int expectedCount) {
         RoundRuns runs = new RoundRuns(createContext(), 2);
         runs.setFreeCount(WAVE_SIZE);
