@@ -23,9 +23,13 @@ function renderTrack(node, observation, endMs) {
 
 function describeRequest(node) {
   const request = createElement('code', {}, node.request);
-  if (!node.label.startsWith(`${node.instance}.`)) return [`${node.caller} sent `, request];
+  if (!node.label.startsWith(`${node.instance}.`)) {
+    return [`${node.caller} sent `, request];
+  }
   const service = node.instance.replace(/\.\d+$/, '');
-  if (node.label.includes('.receive')) return [`${service} sent a message to ${node.caller}`];
+  if (node.label.includes('.receive')) {
+    return [`${service} sent a message to ${node.caller}`];
+  }
   return [`${node.caller} sent `, /^(TCP|SEND)$/.test(node.request) ? 'a message' : request, ` to ${service}`];
 }
 
