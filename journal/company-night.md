@@ -50,3 +50,36 @@ An earlier try had found that starting with the largest part cost more. Since th
 
 **The rules of other flows**, again. With the alternatives of two earlier flows, `pairs` of flow24 took 307 experiments against 242 without; with those of three, flow25 took 273 against 256.
 Most runs show routes, which no other flow has, and a first round that trusts a lineage runs one request and not eight.
+
+## The whole night
+
+All 210 parts as one `ldfi run`, cold, without probes, on virtual machines: three for the coordinators, and 104 cores for the workers. A worker is a slot here; 200 of them ran in 100 processes.
+On 200, an experiment took a sixth of its 36 s, and so did the target's timeouts. The solver ran at its real speed, so six times the duration is an upper bound. Each row is one run.
+
+| commit | workers | seconds | at full price | experiments | findings | coordinator's peak |
+| --- | --- | --- | --- | --- | --- | --- |
+| 01722abc | 200 | 1,749 | at most 2 h 55 | 21,026 | 5,602 | 4.4 GB |
+| c70dd64a | 200 | **1,503** | **at most 2 h 31** | 20,435 | 5,602 | 4.3 GB |
+
+The answers of these runs have equal digests in all 210 parts. `ldfi exhaustive` agrees on two zone parts, of flow1 and flow20; it did not finish a `pairs` part.
+
+In the first run, half of the parts had ended after 1,587 s and 90% after 1,708 s. The largest part, `pairs` of flow0 with 33,682 points, ended after 945 s, 19 rounds and 1,343 experiments.
+Spread evenly, the experiments need 1,382 s and the jobs 107 s, of which that part has 46%. The slots waited for the target 77.1% of the time, computed 6.7%, were off CPU 5.4%, transferred 1.1%
+and were idle 9.7%. The leader sent 4.3 GB and the followers 11.3 GB.
+
+| what the experiments were for | runs | slot s |
+| --- | --- | --- |
+| Confirming findings | 12,309 | 158,273 |
+| Lineage | 11,049 | 92,336 |
+| Audits | 3,929 | 25,848 |
+
+A first run on 1,000 slots (89aa4e7e) was stopped after 26 minutes with 54 parts. It used 73% of the slots, and 63% at its end: workers with a full heap halved their slots while they kept the lineage
+of idle campaigns, and slots were reserved for parts that had nothing to run. Since c70dd64a a worker unloads idle campaigns first, and parts reserve nothing.
+
+Beside a night on 89aa4e7e, 18 of 20 merge checks took under five minutes, and the slowest 5 min 35 s.
+
+### What stands in the way
+
+The second run's slots were idle for only 3.1% of the time and waited for the target 84.9%. So the night is bound by its experiments, and in the first run 57% of their time confirmed findings.
+`ldfi run` polls the status of all parts with their findings, about 1 MB/s.
+`ldfi submit` cannot take this night at once, because it exceeds the limit of 100 running campaigns. A thousand worker processes were not run.

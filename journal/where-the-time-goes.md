@@ -86,3 +86,63 @@ and the merging of lineage (327 s).
 | 25 to 50 | Sizes 1 and 2, one after the other. A job divides its work only after its limit, which takes a cold JVM 1 to 4 s, and the chains have 5 and 19 jobs. | 1 to 75 |
 | 50 to 86 | Size 3 | 150 to 197 |
 | 86 to 95 | The last chains of size 3 | 1 to 36 |
+
+## After the changes: the main job
+
+The same machines, target and limit of 183 s. Every answer equals the expected file.
+
+| commit | seconds | first finding | rounds | experiments | what differed |
+| --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 280 | 165 | 6 | 926 | |
+| a2927b18 | 301 | 166 | 6 | 955 | Audits that opened while round 5 was planned overfilled its wave, and a pack was queued for 30 s. |
+| b7723a8c, which fills a wave only as far as workers are free | 339 | 124 | 7 | 943 | Three copies of slow runs pushed three packs into a second wave (31 s), and three runs needed a seventh round. |
+| 0f3c2722, which also leaves 3% of a wave for such copies | 322 | 167 | 7 | 1,071 | No pack was queued. A late finding was confirmed in a seventh round. |
+
+The changes did **not** shorten the main job on this target: every run was slower than the one run of 0.5.0. The table is the first run of 0f3c2722.
+
+| round | experiments | start | 50% | 90% | last | why the last was last | computing | target | transferring | awaiting solver | awaiting experiments |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 8 | 0 | 37.4 | 37.5 | 37.5 | | 0.0% | 3.8% | 0.1% | 0% | 96.0% |
+| 2 | 192 | 37.6 | 77.0 | 77.7 | 88.2 | 11 s of timeouts in the target | 0.7% | 87.6% | 0.5% | 4.9% | 6.3% |
+| 3 | 191 | 80.2 | 119.7 | 120.9 | 124.9 | The same, 6 s | 0.4% | 89.1% | 0.1% | 0% | 10.5% |
+| 4 | 188 | 123.4 | 168.4 | 173.0 | 177.8 | It waited 13 s for the job that planned it. | 0.9% | 70.8% | 0.1% | 2.9% | 25.4% |
+| 5 | 203 | 174.9 | 213.5 | 226.2 | 265.3 | It confirms a finding of this round. | 3.7% | 71.5% | 0.7% | 0% | 24.0% |
+| 6 | 186 | 227.3 | 273.0 | 273.0 | 273.8 | A confirmation, opened 9 s into the round | 2.8% | 78.2% | 1.2% | 0% | 17.8% |
+| 7 | 115 | 273.2 | 319.6 | 319.8 | 321.7 | A confirmation, opened after 12 s of listing sets | 4.0% | 47.2% | 1.8% | 0% | 47.0% |
+
+A pack took 36.8 s in the median and 39.4 s at p99, of which its commit took 0.02 and 0.05 s. The workers' machines used 8.1% of their cores, and the coordinators' disks were busy for 0.8% of the time.
+
+Of the 139 s above the limit, 74 s are the sixth and seventh experiments of the critical path, 54 s its jobs, and 11 s timeouts. The proof after the last run, 21 s in 0.5.0, now runs beside
+the last experiments. What stands in the way is the number of rounds: these experiments need 200 s of all workers even when spread evenly, and a finding that comes late needs another round to confirm it.
+
+## After the changes: eight architectures
+
+Seed 11, which no change was tuned on, at a2927b18: no probes, 36 s, and 200 slots in 40 processes on **40 cores**, so the solver has a fifth of the cores above. The saga's answer at three faults has the
+digest of its campaign with probes; the others were compared with nothing.
+
+| architecture | two faults: seconds | rounds | experiments | three faults: seconds | rounds | experiments |
+| --- | --- | --- | --- | --- | --- | --- |
+| grpc-scatter | 329 | 7 | 935 | 420 | 7 | 1,063 |
+| finagle-hydration | 377 | 7 | 1,014 | 607 | 9 | 1,470 |
+| istio-layered | 389 | 6 | 871 | unfinished at 1,370 | | 942 |
+| hystrix-cached | 390 | 6 | 854 | 647 | 8 | 1,051 |
+| first-night-dubbo | 560 | 8 | 1,180 | 894 | 9 | 2,029 |
+| first-night-monolith | 573 | 8 | 923 | 629 | 7 | 1,141 |
+| first-night-saga | 629 | 9 | 1,323 | 828 | 12 | 1,582 |
+| first-night-regional | unfinished at 640 | 9 | 1,539 | unfinished at 1,370 | | 2,106 |
+
+Seed 1 of finagle-hydration is much harder: at three faults (01722abc, 64 cores) it was complete only up to two after 1,056 s, and listing its sets had taken 23,500 CPU s.
+
+## After the changes: the solver-bound campaign
+
+a2927b18 on 200 cores. The share of linear speed is the jobs' CPU time, divided by 200 times the duration. The aim of 80% is **missed**.
+
+| campaign | seconds | share of linear speed |
+| --- | --- | --- |
+| istio-layered, seed 1, on 0.5.0 | 96 | 28% |
+| The same, on new JVMs | 100 | 34% |
+| The same, as the second and third campaign of those JVMs | 63 and 61 | 41% |
+| first-night-saga, seed 11, on new JVMs | 101 | 26% |
+
+On new JVMs nothing was gained: the share rose only because the jobs used more CPU. Of the 61 s on warm ones, 24 s come before size 3 and use few cores: 11 s plan probes, and 8 s list size 2.
+That alone limits the share to about 50%. Size 3 then takes 36 s for at most 25 s of work. A worker that fetches new lineage from a follower also waits about 0.3 s, until the follower has learned of the commit.
