@@ -18,6 +18,8 @@ class WitnessListingTest {
             DifferentialCase::generateWriteCase,
             DifferentialCase::generateManyClassCase,
             DifferentialCase::generateVersion2Case);
+    /** Without lanes and with a tiny work limit, this case needs over 100,000 jobs; journal/windows-from-none.md. */
+    private static final long SEED_THAT_NEEDS_LANES = 32;
 
     @Test
     void listingsByGroupsOfHypothesesGiveTheAnswerOfTheOracle() {
@@ -33,7 +35,8 @@ class WitnessListingTest {
         List<DifferentialCase.Summary> summaries = LongStream.range(FIRST_SEED, FIRST_SEED + caseCount)
                 .parallel()
                 .mapToObj(WitnessListingTest::generateCase)
-                .map(each -> each.checkAndDescribe(checked -> checked.checkCase(limits)))
+                .map(each -> each.checkAndDescribe(checked ->
+                        checked.checkCase(checked.seed() == SEED_THAT_NEEDS_LANES ? JobLimits.LISTINGS : limits)))
                 .toList();
 
         assertThat(summaries).anyMatch(summary -> summary.failingSetCount() > 0);
