@@ -76,6 +76,9 @@ and were idle 9.7%. The leader sent 4.3 GB and the followers 11.3 GB.
 A first run on 1,000 slots (89aa4e7e) was stopped after 26 minutes with 54 parts. It used 73% of the slots, and 63% at its end: workers with a full heap halved their slots while they kept the lineage
 of idle campaigns, and slots were reserved for parts that had nothing to run. Since c70dd64a a worker unloads idle campaigns first, and parts reserve nothing.
 
+On c70dd64a, 1,000 slots in 50 processes at the full 36 s had ended 128 parts, with 33 of the 50 `pairs`, when the run was stopped after 37 minutes. The largest part took 27 min 33 s.
+So **the night on 1,000 workers has not been completed**, and its hour is unconfirmed.
+
 Beside a night on 89aa4e7e, 18 of 20 merge checks took under five minutes, and the slowest 5 min 35 s.
 
 ### What stands in the way

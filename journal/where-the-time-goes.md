@@ -97,8 +97,9 @@ The same machines, target and limit of 183 s. Every answer equals the expected f
 | a2927b18 | 301 | 166 | 6 | 955 | Audits that opened while round 5 was planned overfilled its wave, and a pack was queued for 30 s. |
 | b7723a8c, which fills a wave only as far as workers are free | 339 | 124 | 7 | 943 | Three copies of slow runs pushed three packs into a second wave (31 s), and three runs needed a seventh round. |
 | 0f3c2722, which also leaves 3% of a wave for such copies | 322 | 167 | 7 | 1,071 | No pack was queued. A late finding was confirmed in a seventh round. |
+| 0f3c2722 again | 265 | 124 | 6 | 940 | |
 
-The changes did **not** shorten the main job on this target: every run was slower than the one run of 0.5.0. The table is the first run of 0f3c2722.
+These runs show **no gain** on this target: the two of 0f3c2722 lie on either side of the one run of 0.5.0, and differ by a round. The table is the first run of 0f3c2722.
 
 | round | experiments | start | 50% | 90% | last | why the last was last | computing | target | transferring | awaiting solver | awaiting experiments |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -124,12 +125,15 @@ digest of its campaign with probes; the others were compared with nothing.
 | --- | --- | --- | --- | --- | --- | --- |
 | grpc-scatter | 329 | 7 | 935 | 420 | 7 | 1,063 |
 | finagle-hydration | 377 | 7 | 1,014 | 607 | 9 | 1,470 |
-| istio-layered | 389 | 6 | 871 | unfinished at 1,370 | | 942 |
+| istio-layered | 389 | 6 | 871 | unfinished at 1,800 | 8 | 942 |
 | hystrix-cached | 390 | 6 | 854 | 647 | 8 | 1,051 |
 | first-night-dubbo | 560 | 8 | 1,180 | 894 | 9 | 2,029 |
 | first-night-monolith | 573 | 8 | 923 | 629 | 7 | 1,141 |
 | first-night-saga | 629 | 9 | 1,323 | 828 | 12 | 1,582 |
-| first-night-regional | unfinished at 640 | 9 | 1,539 | unfinished at 1,370 | | 2,106 |
+| first-night-regional | unfinished at 640 | 9 | 1,539 | unfinished at 1,800 | 14 | 2,142 |
+
+At three faults istio-layered had decided 99.99% of its sets after 21 minutes, and then ran no more experiments. The leader of first-night-regional took 1 to 4 s to apply single entries, and 8.5 s for
+one at the time limit. That run ended with `cluster-unavailable` and no answer, where `max-duration` was expected; this is **open**.
 
 Seed 1 of finagle-hydration is much harder: at three faults (01722abc, 64 cores) it was complete only up to two after 1,056 s, and listing its sets had taken 23,500 CPU s.
 
