@@ -36,8 +36,8 @@ With lanes alone, on 32 idle cores, monzo-ledger took 91 s. finagle-hydration, i
 | Only two passes of narrowing for open pools | 30 to 20 CPU s on istio-layered, and no gain on the others. One pass was far worse. |
 | Not storing a summary that a slot only passes on | 13% fewer ints, in equal time. |
 
-**A cost without lanes.** One case of `WitnessListingTest`, a tiny mesh with two counters under a hundredth of the work limit, took about 75,000 jobs in 0.5.0. With lanes turned off it now passes the
-harness's limit of 100,000, because its listings of size 3 have about three times the jobs. Separate groups of hypotheses, unshortened jobs and a work limit on listings ahead changed nothing, so
+**A cost without lanes.** One case of `WitnessListingTest`, a tiny mesh with two counters under a hundredth of the work limit, took about 75,000 jobs in 0.5.0. With lanes turned off it now exceeds the
+harness's limit of 100,000, because its listings of size 3 have up to three times the jobs. With that limit raised, it equals the oracle after 215 s. Separate groups of hypotheses, unshortened jobs and a work limit on listings ahead changed nothing, so
 the earlier stop at undecided families is the likely cause. With lanes, which only tests turn off, it takes about 2,000 jobs and 27 s against 200 s, and the test runs it that way.
 
 ## What stands in the way
