@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Outcome;
@@ -21,10 +20,6 @@ final class FailureTracer {
     private static final Set<String> NORMAL_RESULTS = Set.of(Results.OK, Results.PASS, Results.TRUE, Results.FALSE);
     /** Results that a caller does not handle as failures, but that can fail a run. */
     private static final Set<String> IMPAIRED_RESULTS = Set.of("degraded", "invalid");
-
-    /** A result that, unlike 404 or a cache miss, the data of a request does not explain. */
-    private static final Pattern SERVER_ERROR =
-            Pattern.compile("(?i)^5[0-9]{2}|error|fail|unavailable|internal|timeout|closed");
 
     /** The name of the root's child that holds the telemetry steps of a mesh. */
     static final String TELEMETRY_SPAN = "(telemetry)";
@@ -241,20 +236,19 @@ final class FailureTracer {
         TraceNode failure = findFailedChild(
                 children,
                 child -> faultedSpans.contains(child) || faulted.stream().anyMatch(other -> isSameCall(child, other)));
-        return failure == null ? findFailedChild(children, child -> !mayBeUsualResult(child, faulted)) : failure;
+        return failure == null ? findFailedChild(children, child -> !precedesFaults(child, faulted)) : failure;
     }
 
     /**
-     * Returns whether {@code child} may have the same result without the faults that hit its {@code faulted} siblings: it is no server error, or
-     * it ended before they began. The times of real services race, and decide nothing.
+     * Returns whether {@code child} ended before its {@code faulted} siblings began, so that it has the result of the run without faults.
+     * The times of real services race, and decide nothing.
      */
-    private boolean mayBeUsualResult(TraceNode child, List<TraceNode> faulted) {
+    private boolean precedesFaults(TraceNode child, List<TraceNode> faulted) {
         return !faulted.isEmpty()
+                && !path.get(0).getName().startsWith(FailurePath.ENTRY_PREFIX)
+                && child.getEndMs() > 0
                 && !faultedSpans.contains(child)
-                && (!SERVER_ERROR.matcher(child.getResult()).find()
-                        || (!path.get(0).getName().startsWith(FailurePath.ENTRY_PREFIX)
-                                && child.getEndMs() > 0
-                                && faulted.stream().allMatch(other -> child.getEndMs() <= other.getStartMs())));
+                && faulted.stream().allMatch(other -> child.getEndMs() <= other.getStartMs());
     }
 
     /**
