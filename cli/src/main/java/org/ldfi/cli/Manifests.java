@@ -1,27 +1,47 @@
 package org.ldfi.cli;
 
+import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.report.store.CampaignManifest;
+import org.ldfi.report.store.PartKey;
 import org.ldfi.solver.RequestTable;
+import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.proto.SearchOptionsMessage;
 import org.ldfi.targets.TargetSpec;
 
 /** Derives an output directory's manifest from a campaign definition. */
 final class Manifests {
+    private static final String FLOW_LABEL = "flow";
+    private static final String SCOPE_LABEL = "scope";
+
     private Manifests() {}
 
     /** Returns a manifest that pins {@code specification}, which is empty if this client cannot read it. */
     static CampaignManifest createManifest(CampaignDefinition definition, String specification) {
         PinnedTarget target = definition.getTarget();
+        SearchOptions options = SolverCodec.decodeOptions(definition.getSearchOptions());
+        Map<String, String> labels = definition.getLabelsMap();
+        String scope = labels.get(SCOPE_LABEL);
         return new CampaignManifest(
                 computeIdentity(definition),
                 definition.getSubmissionKey(),
                 target.getName(),
                 specification,
-                SolverCodec.decodeOptions(definition.getSearchOptions()));
+                options,
+                scope == null
+                        ? null
+                        : new PartKey(
+                                labels.get(FLOW_LABEL), scope, options.filter().given()));
+    }
+
+    /** Returns {@code definition} with the labels from which {@link #createManifest} derives the part's key. */
+    static CampaignDefinition attachPartKey(CampaignDefinition definition, @Nullable String flow, String scope) {
+        CampaignDefinition.Builder builder = definition.toBuilder().putLabels(SCOPE_LABEL, scope);
+        return (flow == null ? builder : builder.putLabels(FLOW_LABEL, flow)).build();
     }
 
     /** Returns whether the target's digest covers its behaviour, as a mesh's does and a command's does not. */

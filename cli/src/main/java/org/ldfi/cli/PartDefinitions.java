@@ -15,8 +15,12 @@ import org.ldfi.report.store.StoreJson;
 record PartDefinitions(PartsManifest manifest, List<CampaignDefinition> definitions) {
     /** Returns the definitions with a random submission key. */
     static PartDefinitions create(PartPlan plan, Function<PartPlan.Search, CampaignDefinition> definer) {
-        List<CampaignDefinition> definitions =
-                plan.searches().stream().map(definer).toList();
+        List<CampaignDefinition> definitions = plan.searches().stream()
+                .map(search -> Manifests.attachPartKey(
+                        definer.apply(search),
+                        search.part().flow(),
+                        search.part().scope()))
+                .toList();
         List<PartsManifest.Part> parts =
                 plan.searches().stream().map(PartPlan.Search::part).toList();
         List<String> identities =

@@ -13,6 +13,7 @@ import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.cli.report.PartBaselines;
 import org.ldfi.cluster.node.CommandAdvertiser;
+import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.PartSelection;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.InputException;
@@ -104,7 +105,7 @@ final class SubmissionOptions {
 
         SearchOptions options = createOptions(spec, factory.getRequests(), workerCount, warmStart);
         factory.setSampledRequests(options.requests());
-        CampaignDefinition definition = createDefinition(options, pinTarget(spec));
+        CampaignDefinition definition = attachPartKey(createDefinition(options, pinTarget(spec)), spec);
         return new Submission(definition, probeTarget(spec, factory, options, err));
     }
 
@@ -191,7 +192,18 @@ final class SubmissionOptions {
         spec.ifPresent(registered -> target.setDigest(registered.computeDigest()));
         List<Request> requests = spec.map(SubmissionOptions::readListedRequests).orElse(List.of(Request.EMPTY));
 
-        return createDefinition(createOptions(spec.orElse(null), requests, countSlots(status), warmStart), target);
+        return attachPartKey(
+                createDefinition(createOptions(spec.orElse(null), requests, countSlots(status), warmStart), target),
+                spec.orElse(null));
+    }
+
+    private CampaignDefinition attachPartKey(CampaignDefinition definition, @Nullable TargetSpec spec) {
+        Mesh.Flow flow =
+                spec instanceof TargetSpec.MeshText mesh ? mesh.parseMesh().flow() : null;
+        return Manifests.attachPartKey(
+                definition,
+                flow == null ? null : flow.name(),
+                campaignOptions.selectScope(spec).name());
     }
 
     /** Returns the number of tasks that the cluster is expected to run at once. */

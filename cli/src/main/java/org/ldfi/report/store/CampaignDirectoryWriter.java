@@ -131,7 +131,8 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
                 UUID.randomUUID().toString(),
                 requestedManifest.targetSource(),
                 requestedManifest.targetSpec(),
-                requestedManifest.options());
+                requestedManifest.options(),
+                requestedManifest.part());
         try {
             return ArchiveMove.CAMPAIGN.moveFiles(path, manifest);
         } catch (IOException e) {

@@ -3,6 +3,7 @@ package org.ldfi.report.store;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultKind;
 import org.ldfi.solver.SearchOptions;
 
@@ -14,9 +15,15 @@ import org.ldfi.solver.SearchOptions;
  * @param targetSource the target's file name or command
  * @param targetSpec the pinned target in the encoding of the {@code targets} package; it holds a mesh's whole text
  * @param options the options, with the sampled requests
+ * @param part null if a release before 0.7.0 has submitted the campaign
  */
 public record CampaignManifest(
-        String identity, String submissionKey, String targetSource, String targetSpec, SearchOptions options) {
+        String identity,
+        String submissionKey,
+        String targetSource,
+        String targetSpec,
+        SearchOptions options,
+        @OptionalKey @Nullable PartKey part) {
     /** Returns a relative clause that names this campaign's values of the common options in which {@code other} differs. */
     String describeDifference(CampaignManifest other) {
         List<String> otherOptions = other.formatCommonOptions();

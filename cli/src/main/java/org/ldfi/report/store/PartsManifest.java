@@ -28,6 +28,10 @@ public record PartsManifest(
                 throw new IllegalArgumentException("the part name '" + name + "' is not a plain file name");
             }
         }
+
+        public PartKey toKey() {
+            return new PartKey(flow, scope, given);
+        }
     }
 
     public PartsManifest withSubmissionKey(String newKey) {

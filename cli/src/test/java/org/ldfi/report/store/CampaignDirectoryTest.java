@@ -247,6 +247,6 @@ class CampaignDirectoryTest {
                 List.of(),
                 List.of(FINDING.toExperiment()),
                 4);
-        return new CampaignManifest(identity, submissionKey, "mesh.yaml", "{}", options);
+        return new CampaignManifest(identity, submissionKey, "mesh.yaml", "{}", options, null);
     }
 }
