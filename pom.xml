@@ -5,7 +5,7 @@
 
   <groupId>org.ldfi</groupId>
   <artifactId>ldfi</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <name>ldfi</name>
   <description>A distributed test harness for lineage-driven fault injection</description>

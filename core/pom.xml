@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.ldfi</groupId>
     <artifactId>ldfi</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
 
   <artifactId>ldfi-core</artifactId>

@@ -46,7 +46,7 @@ spec:
                 matchLabels: {app: ldfi-coordinator}
       containers:
         - name: coordinator
-          image: ldfi:0.6.0
+          image: ldfi:0.7.0
           command: [/opt/ldfi/bin/ldfi, coordinator]
           args: [--dir, /etc/ldfi, --name, $(POD_NAME), --data-dir, /var/lib/ldfi, --bind, 0.0.0.0]
           env:

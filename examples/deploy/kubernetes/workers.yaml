@@ -16,7 +16,7 @@ spec:
       securityContext: {runAsUser: 10001, fsGroup: 10001}
       containers:
         - name: worker
-          image: ldfi:0.6.0
+          image: ldfi:0.7.0
           command: [/opt/ldfi/bin/ldfi, worker]
           args: [--dir, /etc/ldfi, --name, $(POD_NAME), --data-dir, /var/lib/ldfi]
           env:

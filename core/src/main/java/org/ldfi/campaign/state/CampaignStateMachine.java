@@ -38,10 +38,10 @@ import org.ldfi.solver.SearchVersion;
 
 /** Applies log entries. Every command is idempotent, and is checked against logged facts alone. */
 public final class CampaignStateMachine {
-    public static final int FORMAT_VERSION = 6;
+    public static final int FORMAT_VERSION = 7;
 
     /** The fields of each version are a subset of the next one's. Releases 0.1.0 and 0.2.0 both wrote version 1. */
-    private static final List<Integer> READABLE_FORMAT_VERSIONS = List.of(1, 3, 4, 5, FORMAT_VERSION);
+    private static final List<Integer> READABLE_FORMAT_VERSIONS = List.of(1, 3, 4, 5, 6, FORMAT_VERSION);
 
     /** Campaign ids depend on this value, so a later release must apply it unchanged to the entries of these formats. */
     private static final int MAX_RUNNING_CAMPAIGN_COUNT = 100;
