@@ -1,7 +1,7 @@
 package org.ldfi.solver;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +15,7 @@ final class Conclusions {
     private final SearchOptions options;
     private final ExperimentTable experiments;
     private final NoteTable notes;
-    private final Supplier<List<BitSet>> requestClasses;
+    private final Supplier<List<IntList>> requestClasses;
     private final List<String> notices = new ArrayList<>();
     /** Confirmed findings whose sets were withdrawn. Their representatives do fail, but may not be minimal. */
     private final Map<String, Finding> withdrawnFindings = new TreeMap<>();
@@ -27,7 +27,7 @@ final class Conclusions {
             SearchOptions options,
             ExperimentTable experiments,
             NoteTable notes,
-            Supplier<List<BitSet>> requestClasses) {
+            Supplier<List<IntList>> requestClasses) {
         this.requestClasses = requestClasses;
         this.options = options;
         this.experiments = experiments;

@@ -1,6 +1,7 @@
 package org.ldfi.solver;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -212,7 +213,7 @@ final class FindingTable {
      * Returns a new table in which each set that ran with missing evidence has the cause of its run, and which lacks the
      * sets that {@code isFlaky} accepts. Other {@code requestClasses} than the run's may lose other spans, so they keep the prediction.
      */
-    FindingTable regroupSets(Predicate<Experiment> isFlaky, List<BitSet> requestClasses) {
+    FindingTable regroupSets(Predicate<Experiment> isFlaky, List<IntList> requestClasses) {
         int round = misgroupedSample == null ? lastRound : misgroupedSample.round() + 1;
         addPendingSets();
         FailingSetDiagram reported = sets.build();
@@ -248,7 +249,7 @@ final class FindingTable {
 
     /** Returns the requests in the class of {@code run} for which {@code reported} has its set. */
     private Optional<BitSet> findEquivalentRequests(
-            FailingSetDiagram reported, Experiment run, List<BitSet> requestClasses) {
+            FailingSetDiagram reported, Experiment run, List<IntList> requestClasses) {
         int requestIndex = options.requests().indexOf(run.request());
         return reported.findSubsets(run.faults()).stream()
                 .filter(set -> set.seed() == run.seed()
@@ -259,7 +260,8 @@ final class FindingTable {
                 .map(set -> {
                     BitSet requests = (BitSet) set.requests().clone();
                     requestClasses.stream()
-                            .filter(members -> members.get(requestIndex))
+                            .filter(members -> members.contains(requestIndex))
+                            .map(RequestGroups::toBitSet)
                             .forEach(requests::and);
                     return requests;
                 });

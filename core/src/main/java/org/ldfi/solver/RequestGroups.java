@@ -5,8 +5,10 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.ldfi.model.Interner;
 import org.ldfi.model.Request;
 
@@ -63,14 +65,33 @@ public final class RequestGroups {
 
     /** Returns the indexes of the requests in {@code groups}. */
     public BitSet expandGroups(BitSet groups) {
-        BitSet requests = new BitSet();
-        groups.stream().forEach(group -> {
+        return toBitSet(listRequests(IntArrayList.toList(groups.stream())));
+    }
+
+    /** Returns the ascending indexes of the requests in {@code groups}. */
+    public IntList listRequests(IntList groups) {
+        IntList requests = new IntArrayList(groups.size());
+        groups.forEach(group -> {
             for (int index = lastRequestIndexesByGroup.getInt(group);
                     index >= 0;
                     index = previousRequestIndexes[index]) {
-                requests.set(index);
+                requests.add(index);
             }
         });
+        requests.sort(null);
         return requests;
+    }
+
+    public static BitSet toBitSet(IntList indexes) {
+        return indexes.intStream().collect(BitSet::new, BitSet::set, BitSet::or);
+    }
+
+    /** Returns the parts of {@code indexes} with equal keys, in the order of their first indexes. */
+    public static List<IntList> partitionIndexes(IntList indexes, IntFunction<Object> getKey) {
+        Map<Object, IntList> partsByKey = new LinkedHashMap<>();
+        indexes.forEach(index -> partsByKey
+                .computeIfAbsent(getKey.apply(index), key -> new IntArrayList(1))
+                .add(index));
+        return List.copyOf(partsByKey.values());
     }
 }

@@ -1,12 +1,12 @@
 package org.ldfi.solver;
 
-import java.util.ArrayDeque;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Evidence;
@@ -27,7 +27,7 @@ public final class ScopeCheck {
     private final Predicate<Experiment> hasResult;
     private final List<Experiment> awaitedRuns = new ArrayList<>();
     /** Null until the strategy has ended. */
-    private @Nullable Queue<Experiment> remainingRuns;
+    private @Nullable Iterator<Experiment> remainingRuns;
 
     private boolean mayBeEmpty;
 
@@ -70,19 +70,23 @@ public final class ScopeCheck {
     }
 
     /** Keeps one fault-free run open for each worker, while the scope may be empty. The strategy must have ended. */
-    void requestRuns(List<BitSet> requestClasses, int round) {
+    void requestRuns(List<IntList> requestClasses, int round) {
         if (remainingRuns == null) {
-            remainingRuns = new ArrayDeque<>();
-            for (long seed : options.seeds()) {
-                for (BitSet requests : requestClasses) {
-                    remainingRuns.add(
-                            new Experiment(seed, options.requests().get(requests.nextSetBit(0)), FaultSet.EMPTY));
-                }
-            }
+            // The seeds times the classes may be too many to hold.
+            remainingRuns = LongStream.range(0, (long) options.seeds().size() * requestClasses.size())
+                    .mapToObj(index -> new Experiment(
+                            options.seeds().get((int) (index / requestClasses.size())),
+                            options.requests()
+                                    .get(requestClasses
+                                            .get((int) (index % requestClasses.size()))
+                                            .getInt(0)),
+                            FaultSet.EMPTY))
+                    .iterator();
         }
+
         awaitedRuns.removeIf(run -> hasResult.test(run));
-        while (!remainingRuns.isEmpty() && awaitedRuns.size() < context.getWorkerShare()) {
-            Experiment run = remainingRuns.remove();
+        while (remainingRuns.hasNext() && awaitedRuns.size() < context.getWorkerShare()) {
+            Experiment run = remainingRuns.next();
             if (!hasResult.test(run)) {
                 awaitedRuns.add(run);
                 context.requestExperiment(run, Purpose.CANDIDATE, 0, round);
@@ -95,7 +99,7 @@ public final class ScopeCheck {
     }
 
     boolean isEmpty() {
-        return mayBeEmpty && remainingRuns != null && remainingRuns.isEmpty() && awaitedRuns.isEmpty();
+        return mayBeEmpty && remainingRuns != null && !remainingRuns.hasNext() && awaitedRuns.isEmpty();
     }
 
     private static String describeGlobs(String option, List<String> globs) {

@@ -1,7 +1,7 @@
 package org.ldfi.solver;
 
 import com.google.protobuf.ByteString;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -310,8 +310,8 @@ public final class Search {
         return host.getStrategy().getPromises();
     }
 
-    /** Returns the classes of equivalent requests, as indexes into {@link SearchOptions#requests}. */
-    public List<BitSet> getRequestClasses() {
+    /** Returns the classes of equivalent requests, as ascending indexes into {@link SearchOptions#requests}. */
+    public List<IntList> getRequestClasses() {
         return host.getStrategy().getRequestClasses();
     }
 

@@ -1,7 +1,7 @@
 package org.ldfi.solver;
 
 import com.google.protobuf.ByteString;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Optional;
 import org.ldfi.model.Cause;
@@ -43,8 +43,8 @@ public interface Strategy {
         return List.of();
     }
 
-    /** Returns the classes of equivalent requests, as indexes into {@link SearchOptions#requests}. */
-    List<BitSet> getRequestClasses();
+    /** Returns the classes of equivalent requests, as ascending indexes into {@link SearchOptions#requests}. */
+    List<IntList> getRequestClasses();
 
     /** Returns the number of candidates that are known and not yet settled. */
     long getPendingCandidateCount();

@@ -1,8 +1,8 @@
 package org.ldfi.solver;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -54,7 +54,7 @@ final class ScriptedStrategy implements Strategy {
     }
 
     @Override
-    public List<BitSet> getRequestClasses() {
+    public List<IntList> getRequestClasses() {
         return List.of();
     }
 

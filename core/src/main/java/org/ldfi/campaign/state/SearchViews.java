@@ -103,8 +103,8 @@ final class SearchViews {
                 FailingSetCodec.encodeItems(search.getFailingSets()).skip(offset);
             case EXPORT_SECTION_FINDINGS -> streamFindings(search).skip(offset);
             case EXPORT_SECTION_PROGRESS -> progress.stream().skip(offset).map(ProgressSample::toByteString);
-            case EXPORT_SECTION_REQUEST_CLASSES ->
-                search.getRequestClasses().stream().skip(offset).map(SolverCodec::encodeBitSet);
+            // No client reads it. It remains because a snapshot identifies the sections by their positions.
+            case EXPORT_SECTION_REQUEST_CLASSES -> Stream.empty();
             default -> throw new IllegalArgumentException("unknown export section " + section);
         };
     }

@@ -39,6 +39,11 @@ public final class RequestPartition {
         return classes;
     }
 
+    /** As {@link #getClasses}, with ascending indexes. Together they take space in proportion to the requests alone. */
+    public List<IntList> getMembers() {
+        return classes.members;
+    }
+
     public boolean isAttributesTraced() {
         return attributesTraced;
     }

@@ -34,10 +34,9 @@ final class FirstRuns {
         int requestCount =
                 options.packing() == SearchOptions.Packing.OFF || warmLineage != null ? 1 : FIRST_ROUND_REQUESTS;
         for (long seed : options.seeds()) {
-            store.getPartition().getClasses().stream()
+            store.getPartition().getMembers().stream()
                     .limit(Math.min(requestCount, options.workerCount()))
-                    .map(requests ->
-                            new Experiment(seed, options.requests().get(requests.nextSetBit(0)), FaultSet.EMPTY))
+                    .map(requests -> new Experiment(seed, options.requests().get(requests.getInt(0)), FaultSet.EMPTY))
                     .forEach(experiment -> runs.requestRun(new Run(experiment, Purpose.CANDIDATE, 0)));
         }
         runs.setFreeCount(Math.min(options.workerCount(), planner.getFirstWaveSize()) - runs.getCount());

@@ -1,6 +1,7 @@
 package org.ldfi.solver.guarded;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -194,8 +195,8 @@ public final class GuardedStrategy implements Strategy {
     }
 
     @Override
-    public List<BitSet> getRequestClasses() {
-        return store.getPartition().getClasses();
+    public List<IntList> getRequestClasses() {
+        return store.getPartition().getMembers();
     }
 
     @Override

@@ -181,7 +181,7 @@ final class LineageStore {
                 .toByteString();
         unpublished.clear();
         version++;
-        publishedClassCount = partition.getClasses().size();
+        publishedClassCount = partition.getMembers().size();
         hasUnpublishedResult = false;
         return delta;
     }

@@ -1,6 +1,8 @@
 package org.ldfi.solver.inferred;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
@@ -18,6 +21,7 @@ import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
 import org.ldfi.solver.AuditExtension;
 import org.ldfi.solver.Handover;
+import org.ldfi.solver.RequestGroups;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SearchPlanner;
@@ -54,7 +58,7 @@ public final class InferredStrategy implements Strategy {
     private final Map<Experiment, Cause> modelCauses = new HashMap<>();
 
     private boolean hasEarlySets;
-    private List<BitSet> requestClasses;
+    private List<IntList> requestClasses;
     private List<String> gaps = List.of();
     private List<String> majorGaps = List.of();
     private @Nullable ModelSearch modelSearch;
@@ -71,9 +75,8 @@ public final class InferredStrategy implements Strategy {
         this.context = context;
 
         seeds = options.seeds().stream().distinct().toList();
-        BitSet all = new BitSet();
-        all.set(0, options.requests().size());
-        requestClasses = List.of(all);
+        requestClasses = List.of(
+                IntArrayList.toList(IntStream.range(0, options.requests().size())));
     }
 
     @Override
@@ -203,14 +206,7 @@ public final class InferredStrategy implements Strategy {
     private void acceptConclusion(long seed, Plan.Conclusion conclusion) {
         publishDelta(Delta.newBuilder().setSummary(conclusion.getSummary()));
         reportFinalSets(seed, conclusion.getSets());
-        requestClasses = requestClasses.stream()
-                .flatMap(known -> conclusion.getRequestClassesList().stream().map(bytes -> {
-                    BitSet common = SolverCodec.decodeBitSet(bytes);
-                    common.and(known);
-                    return common;
-                }))
-                .filter(common -> !common.isEmpty())
-                .toList();
+        splitRequestClasses(conclusion.getRequestClassesList());
 
         gaps = List.of();
         majorGaps = List.of();
@@ -218,6 +214,18 @@ public final class InferredStrategy implements Strategy {
         if (++concludedCount < seeds.size()) {
             start();
         }
+    }
+
+    private void splitRequestClasses(List<ByteString> encodedClasses) {
+        int[] classIndexes = new int[options.requests().size()];
+        for (int index = 0; index < encodedClasses.size(); index++) {
+            int classIndex = index;
+            SolverCodec.decodeBitSet(encodedClasses.get(index)).stream()
+                    .forEach(request -> classIndexes[request] = classIndex);
+        }
+        requestClasses = requestClasses.stream()
+                .flatMap(members -> RequestGroups.partitionIndexes(members, request -> classIndexes[request]).stream())
+                .toList();
     }
 
     private void publishDelta(Delta.Builder delta) {
@@ -242,7 +250,7 @@ public final class InferredStrategy implements Strategy {
     }
 
     @Override
-    public List<BitSet> getRequestClasses() {
+    public List<IntList> getRequestClasses() {
         return requestClasses;
     }
 

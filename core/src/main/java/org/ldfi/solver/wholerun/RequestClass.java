@@ -1,6 +1,6 @@
 package org.ldfi.solver.wholerun;
 
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.SpanKind;
-import org.ldfi.solver.RequestGroups;
 import org.ldfi.solver.proto.WholeRunObservation;
 
 /** The request groups that, under one seed, have had the same run for every settled fault set. */
@@ -28,39 +27,40 @@ final class RequestClass {
     /** The round of the experiments that the class requests now. */
     int round = 1;
 
-    private BitSet groups;
-    private BitSet requests;
+    /** Whether the groups are together only because there was no room for their classes, and not because their runs agree. */
+    boolean isUndivided;
 
-    RequestClass(long seed, BitSet groups, RequestGroups requestGroups, CandidateGenerator generator) {
+    /** Ascending. A bit set for each class would take space in proportion to the square of the requests. */
+    private IntList groups;
+
+    RequestClass(long seed, IntList groups, CandidateGenerator generator) {
         this.seed = seed;
         this.generator = generator;
         this.groups = groups;
-        this.requests = requestGroups.expandGroups(groups);
     }
 
-    BitSet getGroups() {
+    IntList getGroups() {
         return groups;
     }
 
-    BitSet getRequests() {
-        return requests;
+    /** Keeps only {@code keptGroups}, after {@link #splitOff} has moved the others. */
+    void retainGroups(IntList keptGroups) {
+        groups = keptGroups;
     }
 
     /** Returns the group whose run stands for the whole class. */
     int getFirstGroup() {
-        return groups.nextSetBit(0);
+        return groups.getInt(0);
     }
 
     /** Moves {@code part}, which excludes the first group, to a new class that inherits all that is settled. */
-    RequestClass splitOff(BitSet part, RequestGroups requestGroups) {
-        RequestClass other = new RequestClass(seed, part, requestGroups, generator.copyGenerator());
+    RequestClass splitOff(IntList part) {
+        RequestClass other = new RequestClass(seed, part, generator.copyGenerator());
         other.round = round + 1;
         other.agreedTests.addAll(agreedTests);
-        groups = subtractBits(groups, part);
-        requests = subtractBits(requests, other.requests);
         for (PendingCandidate candidate : pendingCandidates.values()) {
             Map<Integer, Result> movedResults = new TreeMap<>();
-            part.stream()
+            part.intStream()
                     .filter(candidate.resultsByGroup()::containsKey)
                     .forEach(group ->
                             movedResults.put(group, candidate.resultsByGroup().remove(group)));
@@ -68,11 +68,5 @@ final class RequestClass {
                     candidate.faults(), new PendingCandidate(candidate.set(), candidate.faults(), movedResults));
         }
         return other;
-    }
-
-    private static BitSet subtractBits(BitSet bits, BitSet removed) {
-        BitSet difference = (BitSet) bits.clone();
-        difference.andNot(removed);
-        return difference;
     }
 }

@@ -1,18 +1,19 @@
 package org.ldfi.solver.wholerun;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
@@ -31,6 +32,9 @@ final class SizeEnumerator {
     private static final int MIN_WINDOW_SIZE = 4096;
     private static final int WINDOW_SIZE_PER_WORKER = 64;
 
+    /** A split may create this many classes even if the window is full. */
+    private static final int MIN_SPLIT_CLASS_COUNT = 64;
+
     /** A candidate whose results may now suffice to settle it. */
     private record Check(RequestClass requestClass, PendingCandidate candidate) {}
 
@@ -40,7 +44,7 @@ final class SizeEnumerator {
     private final boolean trustsAttributes;
     private final int windowSize;
     private final RequestGroups groups;
-    private final BitSet allGroups = new BitSet();
+    private final IntList allGroups;
     private final ClauseTable clauses;
     private final List<RequestClass> classes = new ArrayList<>();
     private final Map<Long, RequestClass[]> classesBySeedAndGroup = new HashMap<>();
@@ -49,7 +53,7 @@ final class SizeEnumerator {
 
     private final Deque<Check> checks = new ArrayDeque<>();
     /** The classes common to all seeds, or null after a split. Every progress report reads them. */
-    private @Nullable List<BitSet> commonClasses;
+    private @Nullable List<IntList> commonClasses;
 
     private int currentSize;
     /** The classes before this index have generated all their candidates of the current size. */
@@ -73,13 +77,13 @@ final class SizeEnumerator {
         this.windowSize = Math.max(MIN_WINDOW_SIZE, WINDOW_SIZE_PER_WORKER * options.workerCount());
         this.groups = groups;
         this.clauses = clauses;
-        allGroups.set(0, groups.getGroupCount());
+        this.allGroups = IntArrayList.toList(IntStream.range(0, groups.getGroupCount()));
     }
 
     void start() {
         for (long seed : options.seeds().stream().distinct().toList()) {
             CandidateGenerator generator = new CandidateGenerator(clauses, options.maxFaults(), options.maxCrashes());
-            RequestClass requestClass = new RequestClass(seed, allGroups, groups, generator);
+            RequestClass requestClass = new RequestClass(seed, allGroups, generator);
             RequestClass[] classesByGroup = new RequestClass[groups.getGroupCount()];
             Arrays.fill(classesByGroup, requestClass);
             classesBySeedAndGroup.put(seed, classesByGroup);
@@ -111,21 +115,21 @@ final class SizeEnumerator {
     }
 
     /** Two requests are in one class if they are under every seed. */
-    List<BitSet> getRequestClasses() {
+    List<IntList> getRequestClasses() {
         if (commonClasses == null) {
             commonClasses = computeCommonClasses();
         }
         return commonClasses;
     }
 
-    private List<BitSet> computeCommonClasses() {
-        return partitionGroups(
+    private List<IntList> computeCommonClasses() {
+        return RequestGroups.partitionIndexes(
                         allGroups,
                         group -> classesBySeedAndGroup.values().stream()
                                 .map(classesByGroup -> classesByGroup[group].getFirstGroup())
                                 .toList())
                 .stream()
-                .map(groups::expandGroups)
+                .map(groups::listRequests)
                 .toList();
     }
 
@@ -139,7 +143,8 @@ final class SizeEnumerator {
 
     List<String> getPromises() {
         List<String> promises = new ArrayList<>(List.of("determinism"));
-        if (classes.stream().anyMatch(each -> each.getGroups().cardinality() > 1)) {
+        if (classes.stream()
+                .anyMatch(each -> !each.isUndivided && each.getGroups().size() > 1)) {
             promises.add("attributes_traced");
         }
         if (!options.classBy().isEmpty()) {
@@ -191,7 +196,12 @@ final class SizeEnumerator {
         Result result = getResult(candidate, requestClass.getFirstGroup());
         if (result.judgement().outcome() == Outcome.MISSING_EVIDENCE) {
             // The lost spans may hold an attribute test, so the run stands for no other request.
-            requestClass.getGroups().stream()
+            IntList members = requestClass.getGroups();
+            if (members.size() > windowSize) {
+                splitClass(requestClass, group -> group < members.getInt(windowSize), List.of());
+            }
+            requestClass
+                    .getGroups()
                     .forEach(group -> ensureResult(requestClass, candidate, group, requestClass.round + 1));
             if (!hasAllResults(requestClass, candidate)) {
                 return;
@@ -199,10 +209,12 @@ final class SizeEnumerator {
             splitClass(
                     requestClass,
                     group -> Optional.ofNullable(
-                            getResult(candidate, group).judgement().cause()));
-        } else if (requestClass.getGroups().cardinality() > 1) {
+                            getResult(candidate, group).judgement().cause()),
+                    List.of());
+        } else if (requestClass.getGroups().size() > 1) {
             splitByAttributes(requestClass, result.observation());
         }
+        requestClass.isUndivided = false;
         settleCandidate(requestClass, candidate, result);
     }
 
@@ -229,7 +241,7 @@ final class SizeEnumerator {
 
     private boolean needsObservation(RequestClass requestClass, Judgement judgement) {
         return judgement.outcome() != Outcome.MISSING_EVIDENCE
-                && (requestClass.getGroups().cardinality() > 1 || isExtensible(judgement));
+                && (requestClass.getGroups().size() > 1 || isExtensible(judgement));
     }
 
     private boolean isExtensible(Judgement judgement) {
@@ -238,33 +250,50 @@ final class SizeEnumerator {
 
     private void splitByAttributes(RequestClass requestClass, WholeRunObservation observation) {
         if (observation.getAttributesUntraced() || !trustsAttributes) {
-            splitClass(requestClass, group -> group);
+            splitClass(requestClass, group -> group, List.of());
             return;
         }
         List<SpanKind.AttributeTest> newTests = observation.getAttributeTestsList().stream()
                 .map(test -> new SpanKind.AttributeTest(test.getKey(), List.copyOf(test.getValuesList())))
-                .filter(requestClass.agreedTests::add)
+                .filter(test -> !requestClass.agreedTests.contains(test))
                 .toList();
         if (!newTests.isEmpty()) {
             splitClass(
                     requestClass,
                     group -> newTests.stream()
                             .map(test -> test.matches(groups.getFirstRequest(group)))
-                            .toList());
+                            .toList(),
+                    newTests);
         }
     }
 
-    /** Keeps the groups whose key equals the first group's, and moves those of each other key to a new class. */
-    private void splitClass(RequestClass requestClass, IntFunction<Object> getKey) {
-        List<BitSet> parts = partitionGroups(requestClass.getGroups(), getKey);
+    /**
+     * Keeps the groups whose key equals the first group's, and moves those of each other key to a new class. The keys for which
+     * the window has no room share one undivided class, which its own run splits again. So the classes grow with the runs.
+     *
+     * @param tests the attribute tests on which the groups of one key agree
+     */
+    private void splitClass(RequestClass requestClass, IntFunction<Object> getKey, List<SpanKind.AttributeTest> tests) {
+        List<IntList> parts = RequestGroups.partitionIndexes(requestClass.getGroups(), getKey);
+        int lastIndex = Math.min(parts.size() - 1, Math.max(MIN_SPLIT_CLASS_COUNT, windowSize - pendingCount));
         RequestClass[] classesByGroup = getClassesByGroup(requestClass.seed);
-        for (BitSet part : parts.subList(1, parts.size())) {
-            RequestClass other = requestClass.splitOff(part, groups);
+        for (int index = 1; index <= lastIndex; index++) {
+            List<IntList> keyParts = parts.subList(index, index == lastIndex ? parts.size() : index + 1);
+            IntList part = IntArrayList.toList(
+                    keyParts.stream().flatMapToInt(IntList::intStream).sorted());
+            RequestClass other = requestClass.splitOff(part);
+            other.isUndivided = keyParts.size() > 1;
+            if (!other.isUndivided) {
+                other.agreedTests.addAll(tests);
+            }
             classes.add(other);
-            part.stream().forEach(group -> classesByGroup[group] = other);
+            part.forEach(group -> classesByGroup[group] = other);
             pendingCount += other.pendingCandidates.size();
             other.pendingCandidates.values().forEach(candidate -> checks.add(new Check(other, candidate)));
         }
+        requestClass.retainGroups(parts.get(0));
+        requestClass.agreedTests.addAll(tests);
+
         if (parts.size() > 1) {
             commonClasses = null;
             // A candidate may have been waiting only for groups that have left.
@@ -283,7 +312,11 @@ final class SizeEnumerator {
         if (judgement.cause() != null) {
             requestClass.generator.addFailingSet(candidate.set());
             failingSets.reportFailingSet(
-                    requestClass.seed, requestClass.getRequests(), faults, judgement.cause(), requestClass.round);
+                    requestClass.seed,
+                    RequestGroups.toBitSet(groups.listRequests(requestClass.getGroups())),
+                    faults,
+                    judgement.cause(),
+                    requestClass.round);
         } else if (isExtensible(judgement)) {
             ReferenceKey key = new ReferenceKey(requestClass.seed, faults);
             int clauseId = clauses.internClause(result.observation(), key, currentSize + 1 < options.maxFaults());
@@ -300,16 +333,6 @@ final class SizeEnumerator {
     }
 
     private static boolean hasAllResults(RequestClass requestClass, PendingCandidate candidate) {
-        return candidate.resultsByGroup().size() == requestClass.getGroups().cardinality();
-    }
-
-    /** Returns the parts with equal keys, in the order of their first groups. */
-    private static List<BitSet> partitionGroups(BitSet members, IntFunction<Object> getKey) {
-        Map<Object, BitSet> partsByKey = new LinkedHashMap<>();
-        members.stream()
-                .forEach(group -> partsByKey
-                        .computeIfAbsent(getKey.apply(group), key -> new BitSet())
-                        .set(group));
-        return List.copyOf(partsByKey.values());
+        return candidate.resultsByGroup().size() == requestClass.getGroups().size();
     }
 }

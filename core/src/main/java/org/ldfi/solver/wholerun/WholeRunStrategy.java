@@ -1,6 +1,7 @@
 package org.ldfi.solver.wholerun;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -108,7 +109,7 @@ public final class WholeRunStrategy implements Strategy {
     }
 
     @Override
-    public List<BitSet> getRequestClasses() {
+    public List<IntList> getRequestClasses() {
         return enumerator.getRequestClasses();
     }
 

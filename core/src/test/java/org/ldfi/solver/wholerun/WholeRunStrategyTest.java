@@ -2,10 +2,13 @@ package org.ldfi.solver.wholerun;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.differential.ExampleFiles;
 import org.ldfi.differential.Opacity;
 import org.ldfi.differential.OptionsBuilder;
@@ -44,7 +47,7 @@ class WholeRunStrategyTest {
 
         Search search = runSearch(FALLBACK_TARGET, createOptions(2));
 
-        assertThat(search.getRequestClasses()).extracting(BitSet::toString).containsExactly("{0, 2, 3}", "{1}");
+        assertThat(search.getRequestClasses()).extracting(Object::toString).containsExactly("[0, 2, 3]", "[1]");
         assertThat(search.getPromises()).contains("attributes_traced");
         assertThat(search.streamFailingSets(1, 1)).hasSize(9);
         assertThat(search.streamFailingSets(1, 2)).isEmpty();
@@ -54,7 +57,7 @@ class WholeRunStrategyTest {
     void onlyIdenticalRequestsShareRunsWithoutTracedAttributes() {
         Search search = runSearch(Opacity.ATTRIBUTES_UNTRACED.wrapTarget(FALLBACK_TARGET, 0), createOptions(2));
 
-        assertThat(search.getRequestClasses()).extracting(BitSet::toString).containsExactly("{0, 3}", "{1}", "{2}");
+        assertThat(search.getRequestClasses()).extracting(Object::toString).containsExactly("[0, 3]", "[1]", "[2]");
         assertThat(search.getPromises()).containsExactly("determinism");
     }
 
@@ -64,8 +67,44 @@ class WholeRunStrategyTest {
                 Opacity.ATTRIBUTES_UNTRACED.wrapTarget(FALLBACK_TARGET, 0),
                 createOptions(2).setClassBy(List.of("device")));
 
-        assertThat(search.getRequestClasses()).extracting(BitSet::toString).containsExactly("{0, 2, 3}", "{1}");
+        assertThat(search.getRequestClasses()).extracting(Object::toString).containsExactly("[0, 2, 3]", "[1]");
         assertThat(search.getPromises()).contains("class_by");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void classesBeyondTheWindowAreSplitByLaterRuns(boolean tracesAttributes) {
+        int flagCount = 13;
+        String steps = IntStream.range(0, flagCount)
+                .mapToObj("{name: s%1$d, call: store.get, when: {attribute: f%1$d, in: ['1']}}"::formatted)
+                .collect(Collectors.joining(", "));
+        Target traced = createTarget("""
+                version: 1
+                entry: {call: front.get}
+                services:
+                  front: {endpoints: {get: {steps: [%s]}}}
+                  store: {endpoints: {get: {}}}
+                """.formatted(steps));
+        Target target = tracesAttributes ? traced : Opacity.ATTRIBUTES_UNTRACED.wrapTarget(traced, 0);
+        List<Request> requests = IntStream.range(0, 6000)
+                .mapToObj(bits -> new Request(IntStream.range(0, flagCount)
+                        .boxed()
+                        .collect(Collectors.toMap(flag -> "f" + flag, flag -> String.valueOf(bits >> flag & 1)))))
+                .toList();
+        Search search = new Search(
+                new OptionsBuilder(requests, 0)
+                        .setMode(SearchOptions.Mode.WHOLE_RUN)
+                        .setWorkerCount(4)
+                        .build(),
+                Search.UNLIMITED_EXPERIMENTS);
+
+        new SimulatedCampaign(search, () -> target, 1)
+                .runToEnd(unused -> assertThat((long) search.getOpenTasks().size())
+                        .isLessThan(4100 + 64 * search.getExperimentCount()));
+
+        assertThat(search.getStatus()).isEqualTo(Search.Status.COMPLETE);
+        assertThat(search.getRequestClasses()).hasSameSizeAs(requests);
+        assertThat(search.getExperimentCount()).isEqualTo(requests.size());
     }
 
     @Test
