@@ -15,13 +15,8 @@ final class CancelCommand extends Subcommand {
     @Override
     public Integer call() {
         try (ClusterConnection cluster = clusterOption.openConnection()) {
-            ClusterParts.find(cluster, campaignId)
-                    .ifPresentOrElse(
-                            parts -> {
-                                parts.cancelParts();
-                                parts.printStatus(getOut());
-                            },
-                            () -> StatusText.printStatus(cluster.getClient().cancelCampaign(campaignId), getOut()));
+            cluster.getClient().cancelGroup(campaignId);
+            GroupView.fetchView(cluster.getClient(), campaignId).printStatus(getOut());
             return ExitCode.OK;
         }
     }

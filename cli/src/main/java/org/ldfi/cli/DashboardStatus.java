@@ -55,7 +55,10 @@ final class DashboardStatus {
             json.withArrayProperty("messages").add(status.getSummary().getStopMessage());
         }
         StringWriter partsText = new StringWriter();
-        ClusterParts.find(cluster, campaignId).ifPresent(parts -> parts.printStatus(new PrintWriter(partsText)));
+        GroupView view = GroupView.fetchView(cluster.getClient(), campaignId);
+        if (view.group().isDivided()) {
+            view.printStatus(new PrintWriter(partsText));
+        }
         partsText.toString().lines().forEach(json.putArray("part_lines")::add);
         return StoreJson.MAPPER.writeValueAsString(json);
     }

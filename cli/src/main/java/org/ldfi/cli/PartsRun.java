@@ -14,11 +14,13 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.GroupSubmitter;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.cli.report.ReportOptions;
 import org.ldfi.cluster.embedded.EmbeddedCluster;
 import org.ldfi.mesh.PartSelection;
@@ -53,6 +55,7 @@ final class PartsRun {
     private final List<RunningPart> runningParts = new ArrayList<>();
     private final BitSet completeIndexes = new BitSet();
     private long pollCount;
+    private @Nullable GroupSubmitter submitter;
 
     private PartsRun(
             PartsDirectory directory,
@@ -206,8 +209,13 @@ final class PartsRun {
                     other -> runningParts.stream().anyMatch(running -> running.index() == other), completeIndexes::get);
             CampaignDefinition definition = addSiblingLineage(
                     queue.streamSiblings(index).filter(other -> other != index), definitions.getDefinition(index));
-            runningParts.add(new RunningPart(
-                    index, definition, client.submitOrResume(definition).getCampaignId()));
+            if (submitter == null) {
+                submitter = new GroupSubmitter(client, GroupManifests.toDefinition(directory.manifest()), true);
+            }
+            SubmitReply reply = submitter.submitPart(index, definition);
+            if (!reply.getIsCancelled()) {
+                runningParts.add(new RunningPart(index, definition, reply.getCampaignId()));
+            }
         }
     }
 

@@ -2,13 +2,13 @@ package org.ldfi.cli;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.campaign.proto.CampaignStatus;
-import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.GroupStatus;
 import org.ldfi.report.store.StoreJson;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(name = "status", description = "Print a campaign's status, or list a cluster's campaigns.")
 final class StatusCommand extends Subcommand {
@@ -25,42 +25,43 @@ final class StatusCommand extends Subcommand {
     public Integer call() {
         try (ClusterConnection cluster = clusterOption.openConnection()) {
             if (campaignId == null) {
-                printList(cluster.getClient().listCampaigns());
+                printList(cluster.getClient().listGroups());
+            } else if (printsJson) {
+                printJson(GroupView.fetchView(cluster.getClient(), campaignId).toJson(campaignId));
             } else {
-                long id = campaignId;
-                ClusterParts.find(cluster, id)
-                        .ifPresentOrElse(
-                                parts -> printStatus(parts, id),
-                                () -> printStatus(cluster.getClient().getStatus(id)));
+                GroupView.fetchView(cluster.getClient(), campaignId).printStatus(getOut());
             }
             return ExitCode.OK;
         }
     }
 
-    private void printList(List<CampaignSummary> summaries) {
+    /** Lists each part, with the state of the campaign that it belongs to. */
+    private void printList(List<GroupStatus> groups) {
         if (printsJson) {
-            printJson(summaries.stream().map(StatusText::toJson).toList());
-        } else if (summaries.isEmpty()) {
+            printJson(
+                    groups.stream().flatMap(group -> listParts(group).stream()).toList());
+        } else if (groups.isEmpty()) {
             getErr().println("The cluster has no campaigns.");
         } else {
-            summaries.forEach(summary -> getOut().println(StatusText.formatSummary(summary)));
+            for (GroupStatus group : groups) {
+                if (group.isDivided()) {
+                    getOut().println(GroupView.formatHeadline(group));
+                }
+                group.listSummaries()
+                        .forEach(summary ->
+                                getOut().println((group.isDivided() ? "  " : "") + StatusText.formatSummary(summary)));
+            }
         }
     }
 
-    private void printStatus(CampaignStatus status) {
-        if (printsJson) {
-            printJson(StatusText.toJson(status));
-        } else {
-            StatusText.printStatus(status, getOut());
+    private static List<ObjectNode> listParts(GroupStatus group) {
+        List<ObjectNode> parts =
+                group.listSummaries().stream().map(StatusText::toJson).toList();
+        if (group.isDivided()) {
+            ObjectNode whole = GroupView.toJson(group);
+            parts.forEach(part -> part.set("part_of", whole));
         }
-    }
-
-    private void printStatus(ClusterParts parts, long id) {
-        if (printsJson) {
-            printJson(parts.toJson(id));
-        } else {
-            parts.printStatus(getOut());
-        }
+        return parts;
     }
 
     private void printJson(Object value) {

@@ -39,8 +39,12 @@ final class StatusText {
                     + formatCount(status.getLiveWorkerCount(), "live worker"));
         }
         ProgressDisplay.listMessages(status).forEach(message -> out.println("  " + sanitizeText(message)));
+        printFindings(status, "  ", out);
+    }
+
+    static void printFindings(CampaignStatus status, String indent, PrintWriter out) {
         for (Finding finding : CampaignClient.decodeFindings(status)) {
-            out.println("  " + sanitizeText(ProgressDisplay.describeFinding(finding)));
+            out.println(indent + sanitizeText(ProgressDisplay.describeFinding(finding)));
         }
     }
 

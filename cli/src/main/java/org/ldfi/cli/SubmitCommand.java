@@ -3,6 +3,7 @@ package org.ldfi.cli;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.GroupSubmitter;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.cli.report.PartBaselines;
@@ -10,6 +11,7 @@ import org.ldfi.mesh.PartSelection;
 import org.ldfi.model.InputException;
 import org.ldfi.report.compare.WarmStart;
 import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.PartsManifest;
 import org.ldfi.solver.SearchOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,10 +61,11 @@ final class SubmitCommand extends Subcommand {
     private SubmitReply submitParts(ClusterConnection cluster, PartSelection selection) {
         PartDefinitions definitions =
                 submissionOptions.createPartDefinitions(selection, cluster.getClient()::getClusterStatus, baselinePath);
-        return ClusterParts.submitParts(
-                cluster.getClient(),
-                submissionKey == null ? definitions : definitions.withSubmissionKey(submissionKey),
-                resumes);
+        PartsManifest manifest = submissionKey == null
+                ? definitions.manifest()
+                : definitions.manifest().withSubmissionKey(submissionKey);
+        return new GroupSubmitter(cluster.getClient(), GroupManifests.toDefinition(manifest), resumes)
+                .submitAllParts(definitions.definitions());
     }
 
     private SubmitReply submitCampaign(ClusterConnection cluster, @Nullable PartSelection selection) {

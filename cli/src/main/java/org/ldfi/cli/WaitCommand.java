@@ -1,8 +1,7 @@
 package org.ldfi.cli;
 
-import java.util.Optional;
-import org.ldfi.campaign.proto.CampaignStatus;
-import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.GroupStatus;
+import org.ldfi.campaign.UnavailableException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -19,17 +18,28 @@ final class WaitCommand extends Subcommand {
     public Integer call() {
         try (ClusterConnection cluster = clusterOption.openConnection()) {
             InterruptNotice notice = new InterruptNotice(cluster.describeDetachedCampaign(campaignId), getErr());
-            CampaignStatus status;
+            GroupView view;
             try (notice) {
-                Optional<ClusterParts> parts = ClusterParts.find(cluster, campaignId);
-                if (parts.isPresent()) {
-                    return parts.get().awaitEnd(getOut(), getErr());
-                }
-                status = cluster.awaitEnd(campaignId, getErr());
+                view = awaitEnd(cluster);
             }
-            StatusText.printStatus(status, getOut());
-            CampaignSummary summary = status.getSummary();
-            return ExitCode.ofCampaign(ResultExporter.getStopReason(summary), summary.getConfirmedFindingCount());
+            view.printStatus(getOut());
+            return GroupResult.getExitCode(view.group());
+        }
+    }
+
+    private GroupView awaitEnd(ClusterConnection cluster) {
+        GroupStatus group = cluster.getClient().getGroup(campaignId);
+        while (true) {
+            group.listSummaries().forEach(part -> cluster.awaitEnd(part.getCampaignId(), getErr()));
+            try {
+                GroupView view = GroupView.fetchView(cluster.getClient(), campaignId);
+                group = view.group();
+                if (!group.isRunning()) {
+                    return view;
+                }
+            } catch (UnavailableException e) {
+                // The next iteration waits for a leader, or fails after a restore.
+            }
         }
     }
 }

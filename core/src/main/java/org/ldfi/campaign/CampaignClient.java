@@ -3,7 +3,9 @@ package org.ldfi.campaign;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -26,9 +28,12 @@ import org.ldfi.campaign.proto.ListRequest;
 import org.ldfi.campaign.proto.MembershipRequest;
 import org.ldfi.campaign.proto.ProgressSample;
 import org.ldfi.campaign.proto.StatusRequest;
+import org.ldfi.campaign.proto.StopExtent;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.campaign.proto.SubmitRequest;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.CountedExperiment;
 import org.ldfi.solver.FailingSetCodec;
@@ -72,17 +77,19 @@ public final class CampaignClient {
 
     /** Submits a campaign, or returns the one that has its submission key. */
     public SubmitReply submitCampaign(CampaignDefinition definition) {
-        SubmitRequest request =
-                SubmitRequest.newBuilder().setDefinition(definition).build();
-        return callWithRetries(() -> service.submitCampaign(request));
+        return submitRequest(
+                SubmitRequest.newBuilder().setDefinition(definition).build());
     }
 
     /** As {@link #submitCampaign}, but an existing campaign gets these budgets, and continues if it ended without an answer. */
     public SubmitReply submitOrResume(CampaignDefinition definition) {
-        SubmitRequest request = SubmitRequest.newBuilder()
+        return submitRequest(SubmitRequest.newBuilder()
                 .setDefinition(definition)
                 .setResume(true)
-                .build();
+                .build());
+    }
+
+    SubmitReply submitRequest(SubmitRequest request) {
         return callWithRetries(() -> service.submitCampaign(request));
     }
 
@@ -159,9 +166,19 @@ public final class CampaignClient {
         return status.getSummary().getStopReason() != StopReason.STOP_REASON_NONE;
     }
 
+    /** Returns the findings, whose experiments include the campaign's given faults. */
     public static List<Finding> decodeFindings(CampaignStatus status) {
+        FaultFilter filter = FaultFilter.DEFAULT.withGiven(FaultSet.parse(status.getGivenFaultsList()));
         return status.getFindingsList().stream()
                 .map(item -> SolverCodec.decodeFinding(SolverCodec.parseMessage(FindingMessage.parser(), item)))
+                .map(finding -> new Finding(
+                        finding.id(),
+                        finding.cause(),
+                        filter.addGivenFaults(finding.experiment()),
+                        finding.requestIndex(),
+                        finding.judgement(),
+                        finding.faultSetCount(),
+                        finding.affectedRequests()))
                 .toList();
     }
 
@@ -170,14 +187,59 @@ public final class CampaignClient {
                 DefinitionRequest.newBuilder().setCampaignId(campaignId).build()));
     }
 
+    /** Ends one part. The others of its group continue. */
     public CampaignStatus cancelCampaign(long campaignId) {
-        return callWithRetries(() -> service.cancelCampaign(
-                CancelRequest.newBuilder().setCampaignId(campaignId).build()));
+        return stopParts(campaignId, StopExtent.STOP_EXTENT_PART);
     }
 
+    /** Ends every part of the group of {@code campaignId}, which then refuses further parts. */
+    public void cancelGroup(long campaignId) {
+        stopParts(campaignId, StopExtent.STOP_EXTENT_GROUP);
+    }
+
+    void withdrawGroup(long campaignId) {
+        stopParts(campaignId, StopExtent.STOP_EXTENT_WITHDRAWAL);
+    }
+
+    private CampaignStatus stopParts(long campaignId, StopExtent extent) {
+        return callWithRetries(() -> service.cancelCampaign(CancelRequest.newBuilder()
+                .setCampaignId(campaignId)
+                .setExtent(extent)
+                .build()));
+    }
+
+    /** Returns every part of every group. */
     public List<CampaignSummary> listCampaigns() {
         return callWithRetries(() -> service.listCampaigns(ListRequest.getDefaultInstance()))
                 .getCampaignsList();
+    }
+
+    /** Returns the groups in order of submission. Those with several parts lack their manifests. */
+    public List<GroupStatus> listGroups() {
+        return readGroups(ListRequest.getDefaultInstance());
+    }
+
+    public Optional<GroupStatus> findGroup(String key) {
+        return readGroups(ListRequest.newBuilder().setKey(key).build()).stream().findFirst();
+    }
+
+    /** Returns the group that has the part {@code campaignId}. */
+    public GroupStatus getGroup(long campaignId) {
+        return awaitGroup(campaignId, List.of(), Duration.ZERO);
+    }
+
+    /** As {@link #getGroup}, as soon as one of {@code awaitedIds} has ended, or after {@code wait}, which is at most 10 s. */
+    public GroupStatus awaitGroup(long campaignId, Collection<Long> awaitedIds, Duration wait) {
+        return readGroups(ListRequest.newBuilder()
+                        .setCampaignId(campaignId)
+                        .addAllAwaitedCampaignIds(awaitedIds)
+                        .setWaitMs(Math.min(wait.toMillis(), CALL_TIMEOUT_MS / 3))
+                        .build())
+                .get(0);
+    }
+
+    private List<GroupStatus> readGroups(ListRequest request) {
+        return GroupStatus.fromReply(callWithRetries(() -> service.listCampaigns(request)));
     }
 
     public ClusterStatus getClusterStatus() {

@@ -4,10 +4,13 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** To a coordinator, each part of a campaign is a campaign of its own. The submission key of a part extends that of the whole. */
+/** The submission key of a part extends that of its group. */
 public final class SubmissionKeys {
     private static final String SEPARATOR = "#part-";
-    private static final Pattern PART_KEY = Pattern.compile("(?s)(.+)" + SEPARATOR + "[0-9]+");
+    private static final Pattern PART_KEY = Pattern.compile("(?s)(.*)" + SEPARATOR + "(0|[1-9][0-9]{0,2})");
+
+    /** The two components of a part's submission key. */
+    public record PartKey(String groupKey, int partIndex) {}
 
     private SubmissionKeys() {}
 
@@ -15,9 +18,11 @@ public final class SubmissionKeys {
         return wholeKey + SEPARATOR + partIndex;
     }
 
-    /** Returns the key of the whole campaign, or nothing if {@code key} is not that of a part. */
-    public static Optional<String> findWholeKey(String key) {
+    /** Returns nothing unless {@code key} has the form of a part's key. A user may give an undivided campaign such a key too. */
+    public static Optional<PartKey> parsePartKey(String key) {
         Matcher matcher = PART_KEY.matcher(key);
-        return matcher.matches() ? Optional.of(matcher.group(1)) : Optional.empty();
+        return matcher.matches()
+                ? Optional.of(new PartKey(matcher.group(1), Integer.parseInt(matcher.group(2))))
+                : Optional.empty();
     }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.UnavailableException;
+import org.ldfi.model.CapacityException;
 import org.ldfi.model.InputException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,6 +81,7 @@ public final class Rpc {
         }
         return switch (status.getCode()) {
             case INVALID_ARGUMENT, PERMISSION_DENIED -> new InputException(description, failure);
+            case ABORTED -> new CapacityException(description);
             case UNIMPLEMENTED -> new InputException("the coordinator runs another version: " + description, failure);
             case FAILED_PRECONDITION -> new IllegalStateException("coordinator: " + description, failure);
             default -> new UnavailableException(status.getCode() + ": " + description, failure);
@@ -89,7 +91,10 @@ public final class Rpc {
     public static Status toStatus(Throwable failure) {
         Throwable cause = Futures.unwrapFailure(failure);
         Status status;
-        if (cause instanceof InputException) {
+        if (cause instanceof CapacityException) {
+            // gRPC itself uses RESOURCE_EXHAUSTED, and never ABORTED.
+            status = Status.ABORTED;
+        } else if (cause instanceof InputException) {
             status = Status.INVALID_ARGUMENT;
         } else if (cause instanceof UnavailableException
                 || cause instanceof CancellationException

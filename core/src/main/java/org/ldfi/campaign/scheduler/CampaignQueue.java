@@ -97,7 +97,9 @@ final class CampaignQueue implements TaskListener {
         this.campaign = campaign;
         this.search = campaign.getSearch();
         String key = campaign.getDefinition().getSubmissionKey();
-        this.wholeKey = SubmissionKeys.findWholeKey(key).orElse(key);
+        this.wholeKey = SubmissionKeys.parsePartKey(key)
+                .map(SubmissionKeys.PartKey::groupKey)
+                .orElse(key);
         this.waitTimer = new WaitTimer(campaign, nowMs);
         this.share = new TenantShare(campaign.getTenant());
         this.experimentCost = new CostEstimate(

@@ -187,7 +187,7 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
 
     @Override
     public CompletableFuture<ListReply> listCampaigns(ListRequest request) {
-        return callLeader(Leader::listCampaigns);
+        return callLeader(current -> current.listCampaigns(request));
     }
 
     @Override

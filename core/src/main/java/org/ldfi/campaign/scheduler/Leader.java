@@ -24,6 +24,7 @@ import org.ldfi.campaign.proto.LeaderStart;
 import org.ldfi.campaign.proto.LeaveReply;
 import org.ldfi.campaign.proto.LeaveRequest;
 import org.ldfi.campaign.proto.ListReply;
+import org.ldfi.campaign.proto.ListRequest;
 import org.ldfi.campaign.proto.LogEntry;
 import org.ldfi.campaign.proto.MembershipRequest;
 import org.ldfi.campaign.proto.PollReply;
@@ -31,6 +32,7 @@ import org.ldfi.campaign.proto.PollRequest;
 import org.ldfi.campaign.proto.ReportReply;
 import org.ldfi.campaign.proto.ReportRequest;
 import org.ldfi.campaign.proto.StatusRequest;
+import org.ldfi.campaign.proto.StopExtent;
 import org.ldfi.campaign.proto.StopProposal;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.Submission;
@@ -65,7 +67,7 @@ final class Leader {
     /** A read that waits for the end records of the campaigns that {@code isRead} accepts. */
     private record DeferredRead(LongPredicate isRead, CompletableFuture<Void> future) {}
 
-    private record StatusWait(Campaign campaign, long deadlineMs, CompletableFuture<Void> future) {}
+    private record StatusWait(List<Campaign> campaigns, long deadlineMs, CompletableFuture<Void> future) {}
 
     /** {@code validationExecutor} runs without the lock. */
     Leader(Term term, Executor validationExecutor) {
@@ -126,8 +128,7 @@ final class Leader {
                     Submission.newBuilder().setRequest(request).setEpochMs(term.getEpochMs());
             CompletableFuture<SubmitReply> reply = new CompletableFuture<>();
             term.executeAfter(
-                    CompletableFuture.runAsync(
-                            () -> Submissions.validateDefinition(request.getDefinition()), validationExecutor),
+                    CompletableFuture.runAsync(() -> Submissions.validateRequest(request), validationExecutor),
                     failure -> proposeAfter(failure, submission.build(), reply));
             return reply;
         });
@@ -163,8 +164,7 @@ final class Leader {
         if (request.getWaitMs() <= 0) {
             return readCampaign(campaignId, () -> buildStatus(campaignId));
         }
-        return readState(() -> term.state.getCampaign(campaignId))
-                .thenCompose(campaign -> awaitEnd(campaign, Math.min(request.getWaitMs(), MAX_STATUS_WAIT_MS)))
+        return awaitAnyEnd(List.of(campaignId), request.getWaitMs())
                 .thenCompose(ignored -> readCampaign(campaignId, () -> buildStatus(campaignId)));
     }
 
@@ -175,21 +175,23 @@ final class Leader {
     CompletableFuture<CampaignStatus> cancelCampaign(CancelRequest request) {
         StopProposal.Builder stop = StopProposal.newBuilder()
                 .setCampaignId(request.getCampaignId())
-                .setReason(StopReason.STOP_REASON_CANCELLED);
+                .setReason(StopReason.STOP_REASON_CANCELLED)
+                .setExtent(request.getExtent());
+        if (request.getExtent() == StopExtent.STOP_EXTENT_WITHDRAWAL) {
+            stop.setMessage("the cluster refused another part of the campaign; repeat the submission");
+        }
         return proposer.proposeCommand(Command.newBuilder().setStop(stop))
                 .thenCompose(outcome -> awaitEndRecords(id -> id == request.getCampaignId()))
                 .thenApply(ignored -> buildStatus(request.getCampaignId()));
     }
 
-    CompletableFuture<ListReply> listCampaigns() {
-        return readCampaigns(
-                id -> true,
-                () -> ListReply.newBuilder()
-                        .addAllCampaigns(term.state.getCampaigns().stream()
-                                .map(campaign ->
-                                        campaign.getStatus(term.getTimeMs()).getSummary())
-                                .toList())
-                        .build());
+    CompletableFuture<ListReply> listCampaigns(ListRequest request) {
+        CompletableFuture<Void> wait = request.getAwaitedCampaignIdsCount() == 0
+                ? CompletableFuture.completedFuture(null)
+                : awaitAnyEnd(request.getAwaitedCampaignIdsList(), request.getWaitMs());
+        GroupSelection selection = new GroupSelection(term.state, request);
+        return wait.thenCompose(
+                ignored -> readCampaigns(selection::containsCampaign, () -> selection.buildReply(term.getTimeMs())));
     }
 
     CompletableFuture<ExportReply> exportPage(ExportRequest request) {
@@ -258,20 +260,26 @@ final class Leader {
         Campaign campaign = term.state.getCampaign(campaignId);
         CampaignStatus.Builder status = campaign.getStatus(term.getTimeMs());
         scheduler.fillStatus(status, campaign);
+        status.addAllGivenFaults(term.state.getGroups().getGroup(campaignId).listGivenFaults(campaignId));
         return status.build();
     }
 
-    private CompletableFuture<Void> awaitEnd(Campaign campaign, long waitMs) {
-        CompletableFuture<Void> future = new CompletableFuture<>();
-        statusWaits.add(new StatusWait(campaign, term.getTimeMs() + waitMs, future));
-        finishStatusWaits();
-        return future;
+    private CompletableFuture<Void> awaitAnyEnd(List<Long> campaignIds, long waitMs) {
+        return readState(() -> campaignIds.stream().map(term.state::getCampaign).toList())
+                .thenCompose(campaigns -> {
+                    CompletableFuture<Void> future = new CompletableFuture<>();
+                    statusWaits.add(
+                            new StatusWait(campaigns, term.getTimeMs() + Math.min(waitMs, MAX_STATUS_WAIT_MS), future));
+                    finishStatusWaits();
+                    return future;
+                });
     }
 
     private void finishStatusWaits() {
         long nowMs = term.getTimeMs();
-        statusWaits.removeIf(wait -> (!wait.campaign().isRunning() || nowMs >= wait.deadlineMs())
-                && wait.future().complete(null));
+        statusWaits.removeIf(
+                wait -> (!wait.campaigns().stream().allMatch(Campaign::isRunning) || nowMs >= wait.deadlineMs())
+                        && wait.future().complete(null));
     }
 
     private <T> CompletableFuture<T> readCampaign(long campaignId, Supplier<T> reader) {

@@ -16,6 +16,7 @@ import org.ldfi.campaign.proto.EntryChunk;
 import org.ldfi.campaign.proto.LogEntry;
 import org.ldfi.campaign.proto.Rejection;
 import org.ldfi.campaign.state.CampaignStateMachine;
+import org.ldfi.model.CapacityException;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.SearchVersion;
 
@@ -82,7 +83,10 @@ final class Proposer {
         for (int index = 0; index < proposals.size(); index++) {
             CompletableFuture<Message> future = proposals.get(index).outcome();
             if (outcomes.get(index) instanceof Rejection rejection) {
-                future.completeExceptionally(new InputException(rejection.getMessage()));
+                future.completeExceptionally(
+                        rejection.getIsRetryable()
+                                ? new CapacityException(rejection.getMessage())
+                                : new InputException(rejection.getMessage()));
             } else {
                 future.complete(outcomes.get(index));
             }

@@ -14,6 +14,7 @@ import org.ldfi.campaign.proto.StopProposal;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.SubmitRequest;
 import org.ldfi.campaign.state.Campaign;
+import org.ldfi.model.CapacityException;
 import org.ldfi.model.InputException;
 
 /**
@@ -58,7 +59,7 @@ final class SizeLimit {
                 - reservedBytesByKey.getOrDefault(key, 0L);
         long maxBytes = term.options.maxRunningBytes();
         if (usedBytes + requiredBytes > maxBytes) {
-            throw new InputException(
+            String message =
                     ("the campaign needs %d KiB of memory, and the running campaigns hold %d KiB; the limit is %d KiB,"
                                     + " a quarter of the coordinator's heap; %s, or raise that heap")
                             .formatted(
@@ -67,7 +68,8 @@ final class SizeLimit {
                                     maxBytes >> 10,
                                     requiredBytes > maxBytes
                                             ? "use fewer requests or seeds"
-                                            : "wait for a campaign to end, cancel one"));
+                                            : "wait for a campaign to end, cancel one");
+            throw requiredBytes > maxBytes ? new InputException(message) : new CapacityException(message);
         }
         CompletableFuture<T> reply = submitter.get();
         reservedBytesByKey.merge(key, requiredBytes, Math::max);

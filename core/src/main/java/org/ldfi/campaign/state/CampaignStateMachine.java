@@ -7,12 +7,12 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.ArchiveStore;
 import org.ldfi.campaign.LogStateMachine;
@@ -27,12 +27,15 @@ import org.ldfi.campaign.proto.Rejection;
 import org.ldfi.campaign.proto.ReportReply;
 import org.ldfi.campaign.proto.Retention;
 import org.ldfi.campaign.proto.StateHeader;
+import org.ldfi.campaign.proto.StopExtent;
+import org.ldfi.campaign.proto.StopProposal;
 import org.ldfi.campaign.proto.Submission;
 import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.campaign.proto.SubmitRequest;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.VerdictProposal;
 import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.model.CapacityException;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.SearchVersion;
 
@@ -52,6 +55,7 @@ public final class CampaignStateMachine {
     private final EntryAssembler assembler = new EntryAssembler();
     private final Map<Long, Campaign> campaignsById = new TreeMap<>();
     private final Map<Long, Campaign> runningCampaignsById = new TreeMap<>();
+    private final CampaignGroups groups = new CampaignGroups();
     private final List<LogPosition> leaders = new ArrayList<>();
     private Membership membership = new Membership(MembershipRecord.getDefaultInstance());
     private Retention retention = Retention.getDefaultInstance();
@@ -83,6 +87,9 @@ public final class CampaignStateMachine {
         timeMs = Math.max(timeMs, whole.getTimeMs());
         Step step = new Step(index, timeMs, whole.getSearchVersion(), whole.getFormatVersion());
         runningCampaignsById.values().forEach(campaign -> campaign.followSearchVersion(step));
+        if (step.hasGroups()) {
+            groups.adoptCampaigns(campaignsById.values());
+        }
         List<Message> outcomes = new ArrayList<>(whole.getCommandsCount());
         for (Command command : whole.getCommandsList()) {
             try {
@@ -90,12 +97,13 @@ public final class CampaignStateMachine {
             } catch (InputException exception) {
                 outcomes.add(Rejection.newBuilder()
                         .setMessage(Objects.toString(exception.getMessage()))
+                        .setIsRetryable(exception instanceof CapacityException)
                         .build());
             }
             boolean hasEnded = runningCampaignsById.values().removeIf(campaign -> !campaign.isRunning());
             // Every search version sees an end record at the same index, so all delete the same campaigns.
             if (step.hasEndRecords() ? command.getEndPart().getIsLast() : hasEnded) {
-                enforceRetention();
+                enforceRetention(step);
             }
         }
         WorkerShares shares = new WorkerShares(runningCampaignsById.values());
@@ -139,6 +147,11 @@ public final class CampaignStateMachine {
         return Collections.unmodifiableCollection(campaignsById.values());
     }
 
+    /** Every campaign has its group once an entry of the current format has been applied, as on any leader. */
+    public CampaignGroups getGroups() {
+        return groups;
+    }
+
     public Collection<Campaign> getRunningCampaigns() {
         return Collections.unmodifiableCollection(runningCampaignsById.values());
     }
@@ -150,14 +163,24 @@ public final class CampaignStateMachine {
     /** Returns the campaign that {@code request} would resume, if much of its history remains to be replayed. */
     public Optional<Campaign> findCampaignToReplay(SubmitRequest request) {
         return findCampaign(request.getDefinition())
-                .filter(campaign -> request.getResume() && campaign.needsReplay(request.getDefinition()));
+                .filter(campaign ->
+                        groups.requestsResume(request, campaign) && campaign.needsReplay(request.getDefinition()));
     }
 
-    /** Returns whether {@code request} would create a campaign, or continue one that has ended. */
+    /**
+     * Returns whether {@code request} would create a campaign, or continue one that has ended.
+     *
+     * @throws InputException if its key belongs to another group
+     */
     public boolean startsSearch(SubmitRequest request) {
         Step step = new Step(appliedIndex + 1, timeMs, SearchVersion.CURRENT, FORMAT_VERSION);
-        return findCampaign(request.getDefinition())
-                .map(campaign -> request.getResume()
+        Optional<Campaign> existing = findCampaign(request.getDefinition());
+        if (groups.resolveGroup(request, existing.orElse(null))
+                .filter(group -> CampaignGroups.isBlocked(request, group))
+                .isPresent()) {
+            return false;
+        }
+        return existing.map(campaign -> groups.requestsResume(request, campaign)
                         && !campaign.isRunning()
                         && campaign.canResume(request.getDefinition(), step))
                 .orElse(true);
@@ -197,6 +220,8 @@ public final class CampaignStateMachine {
                 .setRetention(retention)
                 .setMembership(membership.toRecord())
                 .addAllLeaders(leaders)
+                .addAllGroups(
+                        groups.getGroups().stream().map(CampaignGroup::toRecord).toList())
                 .addAllPendingChunks(assembler.getPendingChunks())
                 .build();
         return new StateSnapshot(pool, header, campaignsById.values());
@@ -219,6 +244,7 @@ public final class CampaignStateMachine {
         for (int index = 0; index < header.getCampaignCount(); index++) {
             putCampaign(StateSnapshot.readCampaign(pool, input, header.getFormatVersion()));
         }
+        header.getGroupsList().forEach(group -> groups.putGroup(new CampaignGroup(group)));
     }
 
     private Message applyCommand(Command command, long leaderNonce, Step step, PreparedSearches searches) {
@@ -236,7 +262,7 @@ public final class CampaignStateMachine {
             }
             case LEADER_START -> applyLeaderStart(command.getLeaderStart(), leaderNonce, step);
             case VERDICT -> applyVerdict(command.getVerdict(), step);
-            case STOP -> getCampaign(command.getStop().getCampaignId()).applyStop(command.getStop(), step);
+            case STOP -> applyStop(command.getStop(), step);
             case WORKER_CHANGE -> membership.applyWorkerChange(command.getWorkerChange(), step.timeMs());
             case MEMBERSHIP_CHANGE -> membership.applyRequest(command.getMembershipChange());
             case REPLAY_CAMPAIGN_ID ->
@@ -259,9 +285,17 @@ public final class CampaignStateMachine {
     }
 
     private SubmitReply applySubmission(Submission submission, Step step, PreparedSearches searches) {
-        CampaignDefinition definition =
-                Submissions.upgradeDefinition(submission.getRequest().getDefinition());
+        SubmitRequest request = submission.getRequest();
+        CampaignDefinition definition = Submissions.upgradeDefinition(request.getDefinition());
         Campaign campaign = findCampaign(definition).orElse(null);
+        CampaignGroup group =
+                step.hasGroups() ? groups.resolveGroup(request, campaign).orElse(null) : null;
+        if (group != null && CampaignGroups.isBlocked(request, group)) {
+            return SubmitReply.newBuilder()
+                    .setCampaignId(campaign == null ? group.getId() : campaign.getId())
+                    .setIsCancelled(true)
+                    .build();
+        }
         boolean isNew = campaign == null;
         if (campaign == null) {
             checkCampaignLimit(step);
@@ -271,7 +305,7 @@ public final class CampaignStateMachine {
             campaign.discardReplay();
             throw new InputException("the submission key '" + definition.getSubmissionKey() + "' belongs to campaign "
                     + campaign.getId() + ", which has another target or other search options");
-        } else if (submission.getRequest().getResume()) {
+        } else if (groups.requestsResume(request, campaign)) {
             // The releases without end records resumed a campaign beyond the limit.
             if (step.hasEndRecords() && !campaign.isOpen(step) && campaign.canResume(definition, step)) {
                 checkCampaignLimit(step);
@@ -281,10 +315,28 @@ public final class CampaignStateMachine {
             campaign.checkVersion(definition);
         }
         putCampaign(campaign);
+        if (step.hasGroups()) {
+            groups.addSubmission(request, campaign.getId(), group);
+        }
         return SubmitReply.newBuilder()
                 .setCampaignId(campaign.getId())
                 .setCreated(isNew)
                 .build();
+    }
+
+    private void applyStop(StopProposal stop, Step step) {
+        Campaign campaign = getCampaign(stop.getCampaignId());
+        if (stop.getExtent() == StopExtent.STOP_EXTENT_PART) {
+            campaign.applyStop(stop, step);
+            return;
+        }
+        CampaignGroup group = groups.getGroup(campaign.getId());
+        if (stop.getExtent() == StopExtent.STOP_EXTENT_WITHDRAWAL) {
+            group.markWithdrawn();
+        } else {
+            group.markCancelled();
+        }
+        group.listCampaignIds().forEach(campaignId -> getCampaign(campaignId).applyStop(stop, step));
     }
 
     private void checkCampaignLimit(Step step) {
@@ -293,7 +345,7 @@ public final class CampaignStateMachine {
                         .count()
                 >= MAX_RUNNING_CAMPAIGN_COUNT) {
             campaignsById.values().forEach(Campaign::discardReplay);
-            throw new InputException(MAX_RUNNING_CAMPAIGN_COUNT
+            throw new CapacityException(MAX_RUNNING_CAMPAIGN_COUNT
                     + " campaigns are running, which is the limit; wait for one to end, or cancel one");
         }
     }
@@ -327,22 +379,15 @@ public final class CampaignStateMachine {
         }
     }
 
-    private void enforceRetention() {
-        List<Campaign> newestFirst = campaignsById.values().stream()
-                .filter(campaign -> !campaign.isRunning() && !campaign.isEndPending())
-                .sorted(Comparator.comparingLong(Campaign::getEndedAtMs)
-                        .thenComparingLong(Campaign::getId)
-                        .reversed())
-                .toList();
-        long byteCount = 0;
-        for (int index = 0; index < newestFirst.size(); index++) {
-            Campaign campaign = newestFirst.get(index);
-            byteCount += campaign.getRetainedBytes();
-            if ((index >= retention.getMaxCampaignCount() || byteCount > retention.getMaxBytes())
-                    && timeMs - campaign.getEndedAtMs() > retention.getMinAgeMs()) {
-                deleteCampaign(campaign);
-            }
-        }
+    /** Earlier formats delete each part separately. A deleted campaign frees its key, so their later ids depend on that. */
+    private void enforceRetention(Step step) {
+        Stream<List<Campaign>> partLists = step.hasGroups()
+                ? groups.getGroups().stream()
+                        .map(group -> group.listCampaignIds().stream()
+                                .map(this::getCampaign)
+                                .toList())
+                : campaignsById.values().stream().map(List::of);
+        RetentionRule.selectExpired(partLists, retention, timeMs).forEach(this::deleteCampaign);
     }
 
     private void putCampaign(Campaign campaign) {
@@ -353,6 +398,7 @@ public final class CampaignStateMachine {
     }
 
     private void deleteCampaign(Campaign campaign) {
+        groups.removeGroup(campaign.getId());
         campaignsById.remove(campaign.getId());
         runningCampaignsById.remove(campaign.getId());
         campaign.getData().getLists().forEach(ItemList::clearItems);

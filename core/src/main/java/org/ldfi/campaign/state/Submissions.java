@@ -1,9 +1,13 @@
 package org.ldfi.campaign.state;
 
+import org.ldfi.campaign.SubmissionKeys;
+import org.ldfi.campaign.SubmissionKeys.PartKey;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignRecord;
 import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.GroupDefinition;
 import org.ldfi.campaign.proto.PinnedTarget;
+import org.ldfi.campaign.proto.SubmitRequest;
 import org.ldfi.model.InputException;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
@@ -14,20 +18,43 @@ import org.ldfi.solver.proto.SearchOptionsMessage;
 public final class Submissions {
     private static final int MAX_DEFINITION_BYTES = 64 << 20;
     private static final int MAX_KEY_LENGTH = 1024;
+    private static final int MAX_PART_COUNT = 1000;
 
     private Submissions() {}
 
     /**
-     * Checks a definition before it is logged.
+     * Checks a request before it is logged.
      *
      * @throws InputException if no campaign can be created from it
      */
-    public static void validateDefinition(CampaignDefinition definition) {
-        int keyLength = definition.getSubmissionKey().length();
-        if (keyLength == 0 || keyLength > MAX_KEY_LENGTH) {
-            throw new InputException(
-                    "the submission key has " + keyLength + " characters; expected 1 to " + MAX_KEY_LENGTH);
+    public static void validateRequest(SubmitRequest request) {
+        if (request.hasGroup()) {
+            GroupDefinition group = request.getGroup();
+            PartKey key = CampaignGroups.parsePartKey(request);
+            if (!request.getIsPart()
+                    || !key.groupKey().equals(group.getKey())
+                    || key.partIndex() >= group.getPartCount()
+                    || group.getPartCount() > MAX_PART_COUNT
+                    || group.getManifest().isEmpty()
+                    || group.getSerializedSize() > MAX_DEFINITION_BYTES) {
+                throw new InputException("a group needs a manifest, at most " + MAX_PART_COUNT + " parts and "
+                        + MAX_DEFINITION_BYTES + " bytes, and the submitted campaign among its parts");
+            }
         }
+        validateDefinition(request.getDefinition());
+    }
+
+    /** Throws {@link InputException} unless {@code key} may name a campaign. */
+    private static void checkKey(String key) {
+        if (key.isEmpty() || key.length() > MAX_KEY_LENGTH) {
+            throw new InputException(
+                    "the submission key has " + key.length() + " characters; expected 1 to " + MAX_KEY_LENGTH);
+        }
+    }
+
+    private static void validateDefinition(CampaignDefinition definition) {
+        String key = definition.getSubmissionKey();
+        checkKey(SubmissionKeys.parsePartKey(key).map(PartKey::groupKey).orElse(key));
         checkTeam(definition.getTenant().getTeam());
         if (definition.getSerializedSize() > MAX_DEFINITION_BYTES) {
             throw new InputException("the campaign's target and requests take " + definition.getSerializedSize()
