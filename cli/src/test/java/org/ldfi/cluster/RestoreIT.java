@@ -50,6 +50,37 @@ class RestoreIT {
     }
 
     @Test
+    void aRestoreKeepsMinWorkersOnlyFromABackupOfTheSameCluster() throws IOException {
+        Path backup = directory.resolve("backup");
+        try (TestCluster original = new TestCluster(directory.resolve("original"));
+                TestCluster other = new TestCluster(directory.resolve("other"))) {
+            original.runClusterCommand("init", "--coordinators", 1, "--min-workers", 3)
+                    .assertExitCode(0);
+            original.startNode("coordinator", NAME);
+            original.runClusterCommand("set-min-workers", 2).assertExitCode(0);
+            original.runClusterCommand("backup", backup).assertExitCode(0);
+            original.killNodes(NAME);
+            SyncedFiles.deleteTree(original.getDirectory().getDataDirectory(NAME));
+            original.runClusterCommand("restore", backup).assertExitCode(0);
+            assertThat(startAndReadMinWorkers(original)).isEqualTo(2);
+
+            other.runClusterCommand("init", "--coordinators", 1, "--min-workers", 4)
+                    .assertExitCode(0);
+            other.runClusterCommand("restore", backup).assertExitCode(0);
+            assertThat(startAndReadMinWorkers(other)).isEqualTo(4);
+
+            other.runClusterCommand("set-min-workers", 5).assertExitCode(0);
+            other.killNodes(NAME);
+            assertThat(startAndReadMinWorkers(other)).isEqualTo(5);
+        }
+    }
+
+    private static Integer startAndReadMinWorkers(TestCluster cluster) throws IOException {
+        cluster.startNode("coordinator", NAME);
+        return cluster.awaitReport(report -> report.minWorkers() != null).minWorkers();
+    }
+
+    @Test
     void aRestoreOverADamagedSegmentPrintsNoLogOfRatis() throws IOException, InterruptedException {
         TestCluster cluster = new TestCluster(directory.resolve("cluster"));
         try (FileSystem fixture =

@@ -27,7 +27,7 @@ public interface CampaignContext {
     /** Returns the logged discoveries from {@code startIndex} on, in the order of the log. */
     List<String> listDiscoveries(int startIndex);
 
-    /** Names the build of the further discoveries. Those of another build than the campaign's invalidate nothing. */
+    /** Names the build of the further discoveries; empty for one without a version. Those of another build than the campaign's are not logged. */
     default void setTargetVersion(String version) {}
 
     /** Logs {@code text} at once, and no later than any result that this worker reports afterwards. */

@@ -3,6 +3,7 @@ package org.ldfi.model;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +16,26 @@ public final class CounterNameCheck {
 
     private final Set<String> usedCounters = new HashSet<>();
     private @Nullable CampaignContext campaign;
+    /** The version of the runs that {@link #usedCounters} describes. */
+    private @Nullable String version;
 
     public synchronized void joinCampaign(CampaignContext newCampaign) {
         campaign = newCampaign;
+        version = null;
+    }
+
+    /** As {@link #addRun(Collection, Collection)}, for a target of which a worker may have several builds in turn. */
+    public synchronized void addRun(
+            Evidence evidence, Collection<String> assertedCounters, Collection<String> incrementedCounters) {
+        // A failure may have lost its version with its report.
+        boolean showsVersion = evidence.version() != null || Boolean.TRUE.equals(evidence.passed());
+        String runVersion = Objects.requireNonNullElse(evidence.version(), "");
+        if (campaign != null && showsVersion && !runVersion.equals(version)) {
+            version = runVersion;
+            usedCounters.clear();
+            campaign.setTargetVersion(runVersion);
+        }
+        addRun(assertedCounters, incrementedCounters);
     }
 
     /** Call it before the run's result is reported. */

@@ -2,7 +2,6 @@ package org.ldfi.solver;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -83,16 +82,6 @@ final class Conclusions {
 
     /** Returns the confirmed findings, ordered by their representative sets. */
     List<Finding> listFindings(int completeSize) {
-        Map<String, Finding> findingsById = new TreeMap<>(withdrawnFindings);
-        // A withdrawn representative within the complete size has been reported again, or is not minimal.
-        findingsById.values().removeIf(finding -> finding.experiment().faults().size() <= completeSize);
-        for (Finding current : findings.getConfirmedFindings()) {
-            // Another strategy may give the same failure another cause.
-            findingsById.values().removeIf(finding -> finding.experiment().equals(current.experiment()));
-            findingsById.put(current.id(), current);
-        }
-        return findingsById.values().stream()
-                .sorted(Comparator.comparing(finding -> finding.experiment().faults()))
-                .toList();
+        return Finding.mergeFindings(withdrawnFindings.values(), findings.getConfirmedFindings(), completeSize);
     }
 }

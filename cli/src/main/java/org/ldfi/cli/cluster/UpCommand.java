@@ -36,8 +36,6 @@ final class UpCommand extends DirectoryCommand {
         for (CoordinatorAddress node : directory.readConfig().listNodes()) {
             upgrade.checkLog(directory, new DataDirectoryRecord(directory, node.name()).findDataDirectory());
         }
-        // A 'cluster down' that was killed leaves this file.
-        MarkerFile.STOPPING.delete(directory);
         if (upgrade.isLossAllowed()) {
             MarkerFile.LOSSY_UPGRADE_ALLOWED.create(directory);
         }

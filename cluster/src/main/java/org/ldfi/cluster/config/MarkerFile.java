@@ -13,8 +13,6 @@ public enum MarkerFile {
     MIN_WORKERS_PENDING("min-workers-pending"),
     /** The same for a default value, which must not count the workers that the log names as retired. */
     DEFAULT_MIN_WORKERS_PENDING("default-min-workers-pending"),
-    /** A cluster command is stopping nodes, so the workers among them do not count as departures. */
-    STOPPING("stopping"),
     /** {@code cluster up --allow-lossy-upgrade} is starting the coordinators. */
     LOSSY_UPGRADE_ALLOWED("lossy-upgrade-allowed");
 

@@ -49,10 +49,22 @@ public record PidFile(ClusterDirectory directory, String nodeName) {
             channel.close();
             throw new InputException(nodeName + " is already running; its pid is in " + getFile());
         }
+        Files.deleteIfExists(getStopFile());
         String content = ProcessHandle.current().pid() + "\n";
         channel.write(ByteBuffer.wrap(content.getBytes(StandardCharsets.US_ASCII)));
         channel.truncate(content.length()).lock(LIVENESS_LOCK_POSITION, 1, false);
         return channel;
+    }
+
+    /** Records that a cluster command stops the node, so that a worker does not count as a departure. Its next start clears that. */
+    public void markStopping() throws IOException {
+        if (exists() && Files.isWritable(directory.root())) {
+            Files.write(getStopFile(), new byte[0]);
+        }
+    }
+
+    public boolean isStopping() {
+        return Files.exists(getStopFile());
     }
 
     /** Returns whether the node has ever run from this directory. */
@@ -82,6 +94,10 @@ public record PidFile(ClusterDirectory directory, String nodeName) {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private Path getStopFile() {
+        return directory.getRunDirectory().resolve(nodeName + ".stopping");
     }
 
     private Path getFile() {

@@ -36,14 +36,16 @@ record BackupFile(Path path) {
     private static final String HEADER = "ldfi backup, format 2\n";
     private static final String FORMAT_ONE_HEADER = "ldfi backup, format 1\n";
 
-    void writeParts(Iterator<LogPart> parts, NodeState leader) throws IOException {
+    void writeParts(Iterator<LogPart> parts, NodeState leader, String clusterId) throws IOException {
         SyncedFiles.createPrivateFile(path, output -> {
             CheckedOutputStream checked = new CheckedOutputStream(output, new CRC32C());
             checked.write(HEADER.getBytes(StandardCharsets.US_ASCII));
             while (parts.hasNext()) {
                 LogPart.Builder part = parts.next().toBuilder();
                 if (part.hasSnapshotPosition()) {
-                    part.setEpoch(leader.getEpoch()).setVoters(leader.getVoters());
+                    part.setEpoch(leader.getEpoch())
+                            .setVoters(leader.getVoters())
+                            .setClusterId(clusterId);
                 }
                 part.build().writeDelimitedTo(checked);
             }

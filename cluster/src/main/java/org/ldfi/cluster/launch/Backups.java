@@ -46,7 +46,8 @@ public final class Backups {
     private Backups() {}
 
     /** Writes everything that was acknowledged before the call to {@code file}, atomically. */
-    public static void writeBackup(CoordinatorChannels channels, Path file) throws IOException, InterruptedException {
+    public static void writeBackup(CoordinatorChannels channels, String clusterId, Path file)
+            throws IOException, InterruptedException {
         if (Files.exists(file)) {
             throw new InputException(file + ": the file exists already");
         }
@@ -58,7 +59,7 @@ public final class Backups {
                         .orElseThrow(() -> new UnavailableException("no coordinator leads"));
                 try (LogDownload parts =
                         LogDownload.ofBackup(channels.getChannel(leader.getName()), leader.getIncarnation())) {
-                    new BackupFile(file).writeParts(parts, leader);
+                    new BackupFile(file).writeParts(parts, leader, clusterId);
                     return;
                 }
             } catch (FileAlreadyExistsException e) {
@@ -100,7 +101,11 @@ public final class Backups {
                         if (isSameOrLater(origin.getEpoch(), previous.epoch())) {
                             checkVoter(voters.selectLater(origin.getVoters()), name);
                         }
-                        return epoch;
+                        boolean isOwnBackup = origin.getClusterId().equals(config.clusterId())
+                                || replacedLogs.stream().anyMatch(log -> isRelated(origin.getEpoch(), log.epoch()));
+                        return isOwnBackup
+                                ? epoch
+                                : epoch.toBuilder().setRestoreId(epoch.getId()).build();
                     },
                     voters.set(),
                     true);
@@ -134,6 +139,12 @@ public final class Backups {
     private static boolean isSameOrLater(Epoch backupEpoch, Epoch localEpoch) {
         return backupEpoch.getId() == localEpoch.getId()
                 || backupEpoch.getAncestorIdsList().contains(localEpoch.getId());
+    }
+
+    /** A backup before release 0.7.0 has no cluster id. */
+    private static boolean isRelated(Epoch backupEpoch, Epoch localEpoch) {
+        return !Epochs.isEmpty(localEpoch)
+                && (isSameOrLater(backupEpoch, localEpoch) || isSameOrLater(localEpoch, backupEpoch));
     }
 
     /** Returns the latest voters that a data directory of this machine names. A replaced node's own may be stale. */

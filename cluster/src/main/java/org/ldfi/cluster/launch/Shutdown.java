@@ -5,12 +5,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.CoordinatorAddress;
-import org.ldfi.cluster.config.MarkerFile;
+import org.ldfi.cluster.config.PidFile;
 import org.ldfi.cluster.node.DataDirectoryRecord;
 import org.ldfi.cluster.store.LogStore;
 
@@ -70,15 +69,13 @@ public final class Shutdown {
         List<NodeProcess> nodes = NodeProcess.listAll(directory).stream()
                 .filter(node -> nameFilter.test(node.name()))
                 .toList();
-        if (directory.readConfig().elastic()) {
-            MarkerFile.STOPPING.create(directory);
+        for (NodeProcess node : nodes) {
+            new PidFile(directory, node.name()).markStopping();
+            node.process().destroy();
         }
-        try {
-            signalAndAwait(nodes, ProcessHandle::destroy);
-            signalAndAwait(nodes, ProcessHandle::destroyForcibly);
-        } finally {
-            MarkerFile.STOPPING.delete(directory);
-        }
+        awaitExits(nodes);
+        nodes.forEach(node -> node.process().destroyForcibly());
+        awaitExits(nodes);
         for (NodeProcess node : nodes) {
             if (node.isRunning()) {
                 throw new IOException(node.name() + " (pid " + node.process().pid() + ") still runs after SIGKILL");
@@ -87,10 +84,8 @@ public final class Shutdown {
         return nodes.size();
     }
 
-    private static void signalAndAwait(List<NodeProcess> nodes, Consumer<ProcessHandle> signal)
-            throws InterruptedException {
+    private static void awaitExits(List<NodeProcess> nodes) throws InterruptedException {
         List<ProcessHandle> processes = nodes.stream().map(NodeProcess::process).toList();
-        processes.forEach(signal);
         long deadlineNanos = System.nanoTime() + TERMINATION_TIMEOUT.toNanos();
         while (processes.stream().anyMatch(ProcessHandle::isAlive) && System.nanoTime() < deadlineNanos) {
             Thread.sleep(POLL_INTERVAL_MS);

@@ -45,7 +45,9 @@ record ActiveCoordinator(
                 chunkLoop,
                 archive,
                 CoordinatorOptions.DEFAULT.withMinWorkers(
-                        member.config().minWorkers(), member.config().elastic()));
+                        member.config().minWorkers(),
+                        member.config().elastic(),
+                        admission.epoch().getRestoreId()));
         Replica replica = new Replica(member, identity, admission, log, coordinator, leadershipListener);
         return new ActiveCoordinator(admission, replica, archive, coordinator, eventLoop, chunkLoop);
     }

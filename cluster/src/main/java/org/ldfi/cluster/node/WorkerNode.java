@@ -19,7 +19,7 @@ import org.ldfi.campaign.worker.WorkerOptions;
 import org.ldfi.cluster.client.RemoteCluster;
 import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.LocalHost;
-import org.ldfi.cluster.config.MarkerFile;
+import org.ldfi.cluster.config.PidFile;
 import org.ldfi.cluster.config.TargetRegistry;
 import org.ldfi.cluster.embedded.LocalWorker;
 import org.ldfi.cluster.embedded.RecordingWorkerService;
@@ -130,7 +130,7 @@ public record WorkerNode(
             @Override
             public CompletableFuture<LeaveReply> leaveCluster(LeaveRequest request) {
                 return super.leaveCluster(request.toBuilder()
-                        .setIsDeparture(stop.getCount() == 0 && !MarkerFile.STOPPING.exists(directory))
+                        .setIsDeparture(stop.getCount() == 0 && !new PidFile(directory, name).isStopping())
                         .build());
             }
         };

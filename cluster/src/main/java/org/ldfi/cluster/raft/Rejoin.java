@@ -219,6 +219,7 @@ public final class Rejoin {
                 .setSearchVersion(state.getSearchVersion())
                 .setStart(state.getLastEntry())
                 .setStartTerm(start.term())
+                .setRestoreId(state.getEpoch().getRestoreId())
                 .build();
         LOGGER.info("starting epoch {} after {}", epoch.getNumber(), LogPositions.describePosition(epoch.getStart()));
         if (Epochs.isEmpty(state.getEpoch())) {

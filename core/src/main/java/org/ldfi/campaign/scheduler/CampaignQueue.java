@@ -33,6 +33,9 @@ final class CampaignQueue implements TaskListener {
     private static final long MIN_COST_US = 100;
     private static final long EXPERIMENT_MARGIN_US = 1_000_000;
     private static final long CHECK_MARGIN_US = 10_000_000;
+    /** Applies until this leader has measured an experiment. The first one on real services can take over 10 minutes. */
+    private static final long UNMEASURED_CHECK_TIMEOUT_MS = 1_800_000;
+
     private static final long JOB_MARGIN_US = 500_000;
     /** Copies of tasks that are slow everywhere take CPU time from the originals if workers share a machine. */
     private static final int SLOTS_PER_COPIED_TASK = 20;
@@ -198,7 +201,9 @@ final class CampaignQueue implements TaskListener {
 
     /** Returns how long a verdict waits for a worker that runs {@code task}, which may have to start a target first. */
     long getCheckTimeoutMs(Task task) {
-        return (getTimeoutUs(task) + 2 * firstExperimentUs + CHECK_MARGIN_US) / 1000;
+        return task instanceof Task.Run && firstExperimentUs == 0
+                ? UNMEASURED_CHECK_TIMEOUT_MS
+                : (getTimeoutUs(task) + 2 * firstExperimentUs + CHECK_MARGIN_US) / 1000;
     }
 
     boolean hasWork() {

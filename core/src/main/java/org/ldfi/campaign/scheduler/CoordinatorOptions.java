@@ -8,6 +8,7 @@ import org.ldfi.campaign.proto.Retention;
  *
  * @param minWorkers the live workers that a verdict needs, if the log does not hold that number yet
  * @param isElastic whether the departure of a worker lowers {@code min_workers}
+ * @param restoreId identifies a restore of another cluster's backup, whose workers and {@code min_workers} are replaced; or 0
  * @param heartbeatIntervalMs the longest time for which a poll is left unanswered
  * @param silenceTimeoutMs a worker that has not polled again this long after a reply loses its leases
  * @param evictionTimeoutMs a worker that has not polled for this long is removed from the membership
@@ -18,6 +19,7 @@ import org.ldfi.campaign.proto.Retention;
 public record CoordinatorOptions(
         int minWorkers,
         boolean isElastic,
+        long restoreId,
         long heartbeatIntervalMs,
         long silenceTimeoutMs,
         long evictionTimeoutMs,
@@ -33,6 +35,7 @@ public record CoordinatorOptions(
     public static final CoordinatorOptions DEFAULT = new CoordinatorOptions(
             1,
             false,
+            0,
             1_000,
             2_000,
             8_000,
@@ -50,9 +53,14 @@ public record CoordinatorOptions(
     }
 
     public CoordinatorOptions withMinWorkers(int count, boolean isLoweredByDepartures) {
+        return withMinWorkers(count, isLoweredByDepartures, restoreId);
+    }
+
+    public CoordinatorOptions withMinWorkers(int count, boolean isLoweredByDepartures, long newRestoreId) {
         return new CoordinatorOptions(
                 count,
                 isLoweredByDepartures,
+                newRestoreId,
                 heartbeatIntervalMs,
                 silenceTimeoutMs,
                 evictionTimeoutMs,
@@ -66,6 +74,7 @@ public record CoordinatorOptions(
         return new CoordinatorOptions(
                 minWorkers,
                 isElastic,
+                restoreId,
                 heartbeatIntervalMs,
                 silenceTimeoutMs,
                 evictionTimeoutMs,
@@ -79,6 +88,7 @@ public record CoordinatorOptions(
         return new CoordinatorOptions(
                 minWorkers,
                 isElastic,
+                restoreId,
                 heartbeatIntervalMs,
                 silenceTimeoutMs,
                 evictionTimeoutMs,
@@ -92,6 +102,7 @@ public record CoordinatorOptions(
         return new CoordinatorOptions(
                 minWorkers,
                 isElastic,
+                restoreId,
                 heartbeatIntervalMs,
                 silenceTimeoutMs,
                 evictionTimeoutMs,

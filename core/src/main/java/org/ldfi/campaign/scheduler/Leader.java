@@ -228,6 +228,7 @@ final class Leader {
     private void proposeStart() {
         LeaderStart.Builder start = LeaderStart.newBuilder()
                 .setInitialMinWorkers(Math.max(1, term.options.minWorkers()))
+                .setRestoreId(term.options.restoreId())
                 .setRetention(term.options.retention());
         term.executeAfter(proposer.proposeCommand(Command.newBuilder().setLeaderStart(start)), failure -> {
             if (failure == null) {

@@ -101,7 +101,8 @@ final class PollReplies {
                 .setFreshTarget(!campaign.getFailedAttempts()
                         .getFailures(entry.task.id())
                         .isEmpty())
-                .setIsWaiting(entry.queue.isWaiting(entry.task));
+                .setIsWaiting(entry.queue.isWaiting(entry.task))
+                .setResumeCount(campaign.getTargetChecks().getResumeCount());
         int scriptIndex =
                 entry.task instanceof Task.Run run ? entry.queue.search.findScriptIndex(run.experiment()) : -1;
         if (scriptIndex >= 0) {

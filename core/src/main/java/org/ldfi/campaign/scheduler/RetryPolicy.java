@@ -19,6 +19,8 @@ import org.ldfi.campaign.state.TargetChecks;
 /** Decides where a failed task runs next, which workers back off, and when no worker can make progress. */
 final class RetryPolicy {
     private static final int STALL_FAILURE_COUNT = 3;
+    /** Without a chosen version, a worker that is not awaited may hide a second build. So only a hang may pass this timeout, and no stall. */
+    private static final long MIN_VERSION_CHECK_TIMEOUT_MS = 300_000;
 
     private final Term term;
     private final Proposer proposer;
@@ -56,7 +58,7 @@ final class RetryPolicy {
                 || disposition == Disposition.DISPOSITION_CONTROL_FAILED) {
             String problem = queue.campaign.getTargetChecks().getProblem(session.getWorkerId());
             session.recordTargetFailure(queue, problem, term.getTimeMs());
-        } else if (kind == FailureKind.FAILURE_KIND_INFRASTRUCTURE) {
+        } else if (TargetChecks.isFailureOfWorkersTarget(report)) {
             session.recordTargetFailure(queue, report.getFailure().getMessage(), term.getTimeMs());
         } else if (report.getResult().hasRan() || report.hasControl()) {
             session.clearTargetFailures(queue);
@@ -93,10 +95,11 @@ final class RetryPolicy {
         if (uncheckedIds.isEmpty() || 2 * uncheckedIds.size() >= membership.getMemberCount()) {
             return;
         }
+        long minTimeoutMs = queue.campaign.getTargetChecks().isVersionChosen() ? 0 : MIN_VERSION_CHECK_TIMEOUT_MS;
         sessions.streamLiveSessions()
                 .filter(session -> uncheckedIds.contains(session.getWorkerId())
                         && session.pendingRequestCount == 0
-                        && session.isCheckOverdue(queue, term.getTimeMs()))
+                        && session.isCheckOverdue(queue, term.getTimeMs(), minTimeoutMs))
                 .forEach(session -> {
                     ReportRequest.Builder request = ReportRequest.newBuilder().setWorker(session.identity);
                     request.addReportsBuilder()
@@ -104,6 +107,7 @@ final class RetryPolicy {
                             .setTaskId(TargetChecks.CONTROL_TASK_ID)
                             .getFailureBuilder()
                             .setKind(FailureKind.FAILURE_KIND_INFRASTRUCTURE)
+                            .setIsOverdue(true)
                             .setMessage("it finished no experiment in time, so the version of its target is unknown");
                     session.pendingRequestCount++;
                     term.executeAfter(
@@ -119,7 +123,7 @@ final class RetryPolicy {
                 || entry.queue
                         .campaign
                         .getWitnesses()
-                        .mayConfirm(session.identity, witness, term.state.getMembership());
+                        .mayConfirm(session.identity, witness, term.state.getMembership(), term.getTimeMs());
     }
 
     private void stopIfNoHeapSuffices(TaskEntry entry) {

@@ -143,7 +143,8 @@ final class Session {
     /** Returns whether nothing that the worker has reported, or is about to, will check its target. */
     boolean needsControlRun(CampaignQueue queue) {
         return (pendingRequestCount == 0 || queue.isComplete())
-                && !queue.campaign.getTargetChecks().isChecked(getWorkerId())
+                && !queue.campaign.getTargetChecks().isChecked(identity)
+                && !isBackingOff(queue, lastActivityMs)
                 && !holdsExperiment(queue);
     }
 
@@ -151,11 +152,17 @@ final class Session {
         return holdsLease(entry -> entry.queue.equals(queue) && entry.task instanceof Task.Run);
     }
 
-    /** Returns whether a task that is far overdue keeps the worker from checking the target of {@code queue}. */
-    boolean isCheckOverdue(CampaignQueue queue, long nowMs) {
-        return leases.values().stream()
-                .filter(lease -> !hasFreeSlot() || lease.entry().queue.equals(queue))
-                .anyMatch(lease -> nowMs - lease.startMs() > lease.entry().queue.getCheckTimeoutMs(lease.entry().task));
+    /**
+     * Returns whether tasks that are far overdue, and older than {@code minTimeoutMs}, keep the worker from checking the target
+     * of {@code queue}. That is so if all of its experiments of that campaign are, or else all the tasks that fill its slots.
+     */
+    boolean isCheckOverdue(CampaignQueue queue, long nowMs, long minTimeoutMs) {
+        boolean isRunningCheck = holdsExperiment(queue);
+        return (isRunningCheck || !hasFreeSlot())
+                && leases.values().stream()
+                        .filter(lease -> !isRunningCheck || lease.entry().queue.equals(queue))
+                        .allMatch(lease -> nowMs - lease.startMs()
+                                > Math.max(minTimeoutMs, lease.entry().queue.getCheckTimeoutMs(lease.entry().task)));
     }
 
     private boolean holdsLease(Predicate<TaskEntry> predicate) {

@@ -48,12 +48,15 @@ final class SessionTable {
     /** No worker is evicted for silence before this time, when the leader itself was not listening. */
     private long listeningSinceMs;
 
+    private final long startMs;
+
     private record Silence(long lastPollMs, String cause) {}
 
     SessionTable(Term term, Proposer proposer) {
         this.term = term;
         this.proposer = proposer;
-        this.listeningSinceMs = term.getTimeMs();
+        this.startMs = term.getTimeMs();
+        this.listeningSinceMs = startMs;
     }
 
     Collection<Session> getSessions() {
@@ -73,7 +76,7 @@ final class SessionTable {
             // The worker has restarted. If the earlier process is in fact running, its next poll restores its leases.
             suspendSession(previous);
         }
-        if (!term.state.getMembership().isMemberOnMachine(identity)) {
+        if (!term.state.getMembership().hasJoined(identity)) {
             proposeChange(identity, WorkerState.WORKER_STATE_LIVE);
         }
         return session;
@@ -308,7 +311,9 @@ final class SessionTable {
                     WorkerRecord.newBuilder().setWorker(worker).setState(state);
             if (state == WorkerState.WORKER_STATE_EVICTED) {
                 Silence silence = Objects.requireNonNullElse(
-                        silencesById.remove(worker.getWorkerId()), new Silence(0, "it has not polled this leader"));
+                        silencesById.remove(worker.getWorkerId()),
+                        // An earlier leader would have evicted a worker that had been silent for longer.
+                        new Silence(startMs - term.options.evictionTimeoutMs(), "it has not polled this leader"));
                 LOGGER.warn("evicting worker {}: {}", worker.getWorkerId(), silence.cause());
                 change.setLastPollTimeMs(silence.lastPollMs());
             }

@@ -84,6 +84,10 @@ final class VerdictGate {
         if (!poll.getBarrier().equals(getToken())) {
             return true;
         }
+        // The log must know of a restart before the verdict, since the checks of the earlier start no longer count.
+        if (!term.state.getMembership().hasJoined(poll.getWorker())) {
+            return barrier.unansweredWorkerIds.contains(poll.getWorker().getWorkerId());
+        }
         barrier.unansweredWorkerIds.remove(poll.getWorker().getWorkerId());
         finishBarrier(barrier);
         return false;

@@ -205,6 +205,13 @@ public final class Campaign {
 
     /** Prepares a running campaign for the commands of the search version of {@code step}. */
     void followSearchVersion(Step step) {
+        if (step.searchVersion() != getHistoryVersion() && !hasCurrentSearch()) {
+            getForeignReplay().inheritFindings();
+        }
+        switchSearchVersion(step);
+    }
+
+    private void switchSearchVersion(Step step) {
         record.setHasTracedCauses(step.formatVersion() == 1);
         if (step.searchVersion() == getHistoryVersion()) {
             return;
@@ -222,7 +229,8 @@ public final class Campaign {
         record.setDiscardedExperimentCount(record.getDiscardedExperimentCount() + discardSearch(keepsRuns));
         discoveries.clearDiscoveries();
         // The new search gets the whole duration, as it has to confirm every finding again.
-        record.setSearchVersion(step.searchVersion()).setOriginMs(step.timeMs()).clearProgress();
+        record.clearForeignSearchVersion().setSearchVersion(step.searchVersion());
+        record.setOriginMs(step.timeMs()).clearProgress();
         loadSearch();
     }
 
@@ -255,14 +263,14 @@ public final class Campaign {
     }
 
     Disposition applyReport(TaskReport report, WorkerIdentity worker, Membership membership, Step step) {
-        if (step.hasCurrentSearch()
+        if ((step.hasCurrentSearch() || (running != null && step.hasEndRecords()))
                 && report.getDiscoveriesCount() > 0
                 && membership.getState(worker.getWorkerId()) != WorkerState.WORKER_STATE_RETIRED) {
             if (running != null) {
                 // A failure may contradict a pass of the same log entry.
                 finishEntry();
             }
-            String reason = discoveries.applyReport(report, data, membership, summary.getTargetVersion());
+            String reason = discoveries.applyReport(report, worker, this, membership);
             if (running == null
                     && Verdicts.applyLateDiscoveries(
                             record, reason, discoveries.getCoverage().build())) {
@@ -330,18 +338,7 @@ public final class Campaign {
     }
 
     void applyStop(StopProposal stop, Step step) {
-        boolean isAllowed = running != null
-                && switch (stop.getReason()) {
-                    case STOP_REASON_CANCELLED, STOP_REASON_INTERNAL_ERROR, STOP_REASON_LIMIT_EXCEEDED -> true;
-                    case STOP_REASON_MAX_EXPERIMENTS,
-                            STOP_REASON_MAX_DURATION,
-                            STOP_REASON_FLAKY,
-                            STOP_REASON_UNTESTED ->
-                        step.hasCurrentSearch()
-                                ? stop.getReason() == findSpentBudget(step.timeMs())
-                                : !step.hasEndRecords();
-                    default -> false;
-                };
+        boolean isAllowed = running != null && Verdicts.allowsStop(this, stop.getReason(), step);
         if (isAllowed
                 && (step.hasCurrentSearch()
                         || step.hasEndRecords()
@@ -434,12 +431,17 @@ public final class Campaign {
                 .clearIsReconstructed();
         summary.setTenant(definition.getTenant());
         targetChecks.setVersionChosen(!definition.getTarget().getVersion().isEmpty());
+        targetChecks.resetChecks(step);
+        // The verdict awaits the check of every worker that has joined by now.
+        record.setLastExperimentStartMs(step.timeMs());
         if (running == null) {
-            targetChecks.resetChecks();
+            if (!hasCurrentSearch()) {
+                InheritedFindings.inheritFromStatus(record);
+            }
             loadSearch();
             record.addAllProgress(data.reopenSections()).setOriginMs(step.timeMs() - summary.getElapsedMs());
             summary.clearVerdict().clearStopReason().clearStopMessage();
-            followSearchVersion(step);
+            switchSearchVersion(step);
             restartSearchIfDue();
         }
         if (definition.getMaxExperiments() != record.getMaxExperiments()) {
@@ -519,8 +521,7 @@ public final class Campaign {
         failedAttempts.removeAllTasks();
         CompleteSizes.withdrawSizes(record, -1);
         summary.clearCompleteUpTo();
-        record.clearForeignSearchVersion()
-                .clearMayHaveEnded()
+        record.clearMayHaveEnded()
                 .clearHasUnknownResult()
                 .clearWorkerShare()
                 .clearUnverifiedWorkers()
@@ -545,7 +546,7 @@ public final class Campaign {
         summary.setStopReason(reason);
         fillStatus(record.getStatusBuilder(), search, step.timeMs());
         verifications.fillStatus(record.getStatusBuilder());
-        witnesses.fillStatus(record.getStatusBuilder(), search.getFindings());
+        witnesses.fillStatus(record.getStatusBuilder());
         record.getStatusBuilder().addAllUnansweredFailures(discoveries.listUnansweredFailures(search));
         ProgressSampler.addSample(record, search, summary.getElapsedMs());
         if (hasCurrentSearch()) {
@@ -581,11 +582,7 @@ public final class Campaign {
                 .addAllNotices(discoveries.listNotices())
                 .setCoverage(discoveries.getCoverage());
         search.listGaps().forEach(gap -> status.getCoverageBuilder().addOpenGaps(CoverageCodec.encodeGap(gap)));
-        if (record.getDiscardedExperimentCount() > 0) {
-            status.addNotices(
-                    "another version of ldfi ran " + record.getDiscardedExperimentCount()
-                            + " experiments; they are no longer counted, because it may inject a fault into real services differently");
-        }
+        ForeignReplay.fillStatus(status, record, search);
     }
 
     boolean isOverTime(long timeMs) {

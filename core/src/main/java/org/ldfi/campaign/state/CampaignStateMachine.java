@@ -368,6 +368,7 @@ public final class CampaignStateMachine {
         if (leaders.size() > MAX_LEADER_COUNT) {
             leaders.remove(0);
         }
+        membership.applyRestore(start.getRestoreId(), start.getInitialMinWorkers());
         membership.initializeMinWorkers(start.getInitialMinWorkers());
         retention = start.getRetention();
     }

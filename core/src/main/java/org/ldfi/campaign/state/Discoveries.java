@@ -48,17 +48,19 @@ public final class Discoveries {
         return needsOneMachine;
     }
 
-    /** Adds the discoveries of {@code report} that are new, and returns why they invalidate the results, or an empty string. */
-    String applyReport(TaskReport report, CampaignData data, Membership membership, String targetVersion) {
+    /**
+     * Adds the discoveries of {@code report} that are new, and returns why they invalidate the results, or an empty string.
+     * Those of another build are not logged, so their keys stay free for the campaign's build.
+     */
+    String applyReport(TaskReport report, WorkerIdentity worker, Campaign campaign, Membership membership) {
         String lastReason = "";
         for (Discovery discovery : report.getDiscoveriesList()) {
-            if (!keys.contains(DiscoveryKey.of(discovery))) {
-                boolean isOtherBuild = !targetVersion.isEmpty()
-                        && !discovery.getTargetVersion().isEmpty()
-                        && !targetVersion.equals(discovery.getTargetVersion());
-                String reason = isOtherBuild ? "" : findRestartReason(discovery, data, membership);
-                Discovery.Builder logged = discovery.toBuilder().setRestartReason(reason);
-                addDiscovery((isOtherBuild ? logged.clearGap() : logged).build());
+            // The services of any build may share state with those of another machine.
+            if ((discovery.getNeedsOneMachine()
+                            || campaign.getTargetChecks().acceptDiscovery(discovery, worker.getWorkerId()))
+                    && !keys.contains(DiscoveryKey.of(discovery))) {
+                String reason = findRestartReason(discovery, campaign.getData(), membership);
+                addDiscovery(discovery.toBuilder().setRestartReason(reason).build());
                 if (!reason.isEmpty()) {
                     record.setPendingRestartReason(reason);
                     lastReason = reason;

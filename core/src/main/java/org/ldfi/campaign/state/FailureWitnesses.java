@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.CoverageCodec;
 import org.ldfi.campaign.MachineIds;
@@ -25,6 +26,9 @@ import org.ldfi.solver.Finding;
  * the target, on another worker.
  */
 public final class FailureWitnesses {
+    /** In a healthy cluster, a confirmation waits this long for a lost machine that would be more independent. */
+    private static final long MACHINE_RETURN_TIMEOUT_MS = 300_000;
+
     private final TargetChecks targetChecks;
     private final Long2ObjectMap<WorkerIdentity> witnessesByKey = new Long2ObjectLinkedOpenHashMap<>();
     /** The experiments whose latest repeated failure was on their witness. */
@@ -63,20 +67,28 @@ public final class FailureWitnesses {
         return witnessesByKey.get(experimentKey);
     }
 
-    /** Returns whether no member that can run the target is further from {@code witness} than {@code worker} is. */
-    public boolean mayConfirm(WorkerIdentity worker, WorkerIdentity witness, Membership membership) {
+    /**
+     * Returns whether no worker that can run the target is further from {@code witness} than {@code worker} is. The missing
+     * workers of a degraded cluster count too, and one that has never joined may be on any machine.
+     */
+    public boolean mayConfirm(WorkerIdentity worker, WorkerIdentity witness, Membership membership, long timeMs) {
         Separation separation = findSeparation(worker, witness);
-        return separation == Separation.OTHER_MACHINE
-                || membership
-                        .streamMembers()
-                        .noneMatch(member -> findSeparation(member, witness).compareTo(separation) > 0
-                                && !targetChecks.isUnableToRun(member.getWorkerId()));
+        if (separation == Separation.OTHER_MACHINE) {
+            return true;
+        }
+        Stream<WorkerIdentity> lostOnOtherMachines = membership
+                .streamWorkersLostAfter(timeMs - MACHINE_RETURN_TIMEOUT_MS)
+                .filter(lost -> !lost.getMachine().equals(witness.getMachine()));
+        return !membership.hasUnknownWorkers()
+                && Stream.concat(membership.streamNeededWorkers(), lostOnOtherMachines)
+                        .noneMatch(other -> findSeparation(other, witness).compareTo(separation) > 0
+                                && !targetChecks.isUnableToRun(other));
     }
 
     /** Returns whether every failure is confirmed as far from its witness among {@code others} as with {@code member} too. */
     public boolean isRedundant(WorkerIdentity member, List<WorkerIdentity> others) {
         List<WorkerIdentity> capable = others.stream()
-                .filter(other -> !targetChecks.isUnableToRun(other.getWorkerId()))
+                .filter(other -> !targetChecks.isUnableToRun(other))
                 .toList();
         return capable.stream().anyMatch(other -> findSeparation(other, capable.get(0)) == Separation.OTHER_MACHINE)
                 || capable.stream()
@@ -86,13 +98,13 @@ public final class FailureWitnesses {
     }
 
     /** Records a failure of {@code experiment} on {@code worker}, and returns false if another worker must repeat it. */
-    boolean acceptFailure(Experiment experiment, WorkerIdentity worker, Membership membership) {
+    boolean acceptFailure(Experiment experiment, WorkerIdentity worker, Membership membership, long timeMs) {
         long key = computeKey(experiment);
         WorkerIdentity witness = witnessesByKey.putIfAbsent(key, internedWorkers.computeIfAbsent(worker, same -> same));
         if (witness == null) {
             return true;
         }
-        boolean isConfirmed = mayConfirm(worker, witness, membership);
+        boolean isConfirmed = mayConfirm(worker, witness, membership, timeMs);
         if (isConfirmed) {
             recordConfirmation(key, worker, witness);
         }
@@ -110,10 +122,13 @@ public final class FailureWitnesses {
         }
     }
 
-    /** Adds a scope limit for each worker that alone has seen some of the {@code findings}. */
-    void fillStatus(CampaignStatus.Builder status, List<Finding> findings) {
+    /** Adds a scope limit for each worker that alone has seen some of the findings of {@code status}. */
+    void fillStatus(CampaignStatus.Builder status) {
+        if (selfConfirmedKeys.isEmpty()) {
+            return;
+        }
         Map<String, String> findingIdsByWorkerId = new LinkedHashMap<>();
-        for (Finding finding : findings) {
+        for (Finding finding : InheritedFindings.decodeFindings(status.getFindingsList())) {
             long key = computeKey(finding.experiment());
             if (selfConfirmedKeys.contains(key)) {
                 findingIdsByWorkerId.merge(
@@ -129,16 +144,17 @@ public final class FailureWitnesses {
     }
 
     /** Returns the number of members that may confirm a failure on {@code witness}, up to the number that a task needs. */
-    int countConfirmingMembers(WorkerIdentity witness, Membership membership) {
+    int countConfirmingMembers(WorkerIdentity witness, Membership membership, long timeMs) {
         return (int) membership
                 .streamMembers()
-                .filter(member -> mayConfirm(member, witness, membership))
+                .filter(member -> mayConfirm(member, witness, membership, timeMs))
                 .limit(FailedAttempts.REQUIRED_FAILURE_COUNT)
                 .count();
     }
 
+    /** Keeps the witnesses that have confirmed their own failures, whose findings the next search may inherit. */
     void clearWitnesses() {
-        witnessesByKey.clear();
+        witnessesByKey.keySet().retainAll(selfConfirmedKeys);
         internedWorkers.clear();
     }
 

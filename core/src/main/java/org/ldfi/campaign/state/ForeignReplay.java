@@ -2,6 +2,7 @@ package org.ldfi.campaign.state;
 
 import java.util.BitSet;
 import org.ldfi.campaign.proto.CampaignRecord;
+import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.Disposition;
 import org.ldfi.campaign.proto.FailureKind;
@@ -81,6 +82,24 @@ record ForeignReplay(
         return isCancelled || canRestoreFindings();
     }
 
+    /** Adds what earlier search versions have left to the {@code status} of a campaign with {@code search}. */
+    static void fillStatus(CampaignStatus.Builder status, CampaignRecord.Builder record, Search search) {
+        // Otherwise archiveResult adds them, to the reconstructed findings.
+        if (record.getSearchVersion() == SearchVersion.CURRENT) {
+            InheritedFindings.fillStatus(status, record, search.getCompleteSize());
+        }
+        if (record.getDiscardedExperimentCount() > 0) {
+            status.addNotices(
+                    "another version of ldfi ran " + record.getDiscardedExperimentCount()
+                            + " experiments; they are no longer counted, because it may inject a fault into real services differently");
+        }
+    }
+
+    /** Keeps the findings of a campaign whose search is about to start again. */
+    void inheritFindings() {
+        InheritedFindings.addFindings(record, deriveResult().getFindings());
+    }
+
     /** Adds the findings to the status and the export of a campaign that is ending. */
     void archiveResult() {
         // The failed attempts are deleted at the end, but the log may hold a resume and a verdict.
@@ -92,6 +111,8 @@ record ForeignReplay(
         }
         ReconstructedResult result = deriveResult();
         result.fillStatus(record.getStatusBuilder());
+        InheritedFindings.fillStatus(
+                record.getStatusBuilder(), record, summary.hasCompleteUpTo() ? summary.getCompleteUpTo() : -1);
         if (!canRestoreFindings()) {
             record.getStatusBuilder()
                     .addNotices("findings may be missing, or have other ids, until the campaign is resumed");

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.ldfi.campaign.proto.FleetEvent.Kind;
 import org.ldfi.campaign.proto.MembershipRecord;
 import org.ldfi.campaign.proto.MembershipRequest;
 import org.ldfi.campaign.proto.WorkerIdentity;
@@ -18,27 +19,21 @@ public final class Membership {
     private static final int MAX_RECORD_COUNT = 10_000;
 
     private final Map<String, WorkerRecord> recordsById = new LinkedHashMap<>();
-    /** The value that the operator has set, before departures lower it. */
-    private int minWorkers;
-
-    private int departureCount;
-    private int memberCountBeforeDepartures;
-    private long lastJoinBeforeDeparturesMs;
+    private Fleet fleet;
+    private long restoreId;
     private long version;
     private int memberCount;
 
     Membership(MembershipRecord record) {
         record.getWorkersList().forEach(this::putRecord);
-        minWorkers = record.getMinWorkers();
+        fleet = new Fleet(record, memberCount);
         version = record.getVersion();
-        departureCount = record.getDepartureCount();
-        memberCountBeforeDepartures = record.getMemberCountBeforeDepartures();
-        lastJoinBeforeDeparturesMs = record.getLastJoinBeforeDeparturesMs();
+        restoreId = record.getRestoreId();
     }
 
     /** Returns the members that a verdict needs. Each departure lowers it by one, down to half of the value that was set. */
     public int getMinWorkers() {
-        return Math.max(minWorkers - departureCount, minWorkers - minWorkers / 2);
+        return fleet.getMinWorkers();
     }
 
     /** Returns a number that changes with the members and with {@link #getMinWorkers}. */
@@ -68,12 +63,27 @@ public final class Membership {
         return getRecord(workerId).getState();
     }
 
-    /** Returns whether the worker is a member, and has not moved to another machine since it joined. */
-    public boolean isMemberOnMachine(WorkerIdentity worker) {
-        WorkerRecord record = recordsById.get(worker.getWorkerId());
-        return record != null
-                && isMember(record)
-                && record.getWorker().getMachine().equals(worker.getMachine());
+    /** Returns whether this start of the worker is a member. */
+    public boolean hasJoined(WorkerIdentity worker) {
+        WorkerRecord record = getRecord(worker.getWorkerId());
+        return isMember(record) && record.getWorker().equals(worker);
+    }
+
+    /** Streams the members and, while they are fewer than {@link #getMinWorkers}, all others that may return. */
+    Stream<WorkerIdentity> streamNeededWorkers() {
+        return memberCount < getMinWorkers() ? streamUnretiredRecords().map(WorkerRecord::getWorker) : streamMembers();
+    }
+
+    /** Streams the workers that were evicted, or stopped without a departure, after the cluster time {@code timeMs}. */
+    Stream<WorkerIdentity> streamWorkersLostAfter(long timeMs) {
+        return streamUnretiredRecords()
+                .filter(record -> !isMember(record) && !record.getIsDeparture() && record.getChangeTimeMs() > timeMs)
+                .map(WorkerRecord::getWorker);
+    }
+
+    /** Returns whether a verdict needs workers that have never joined. */
+    boolean hasUnknownWorkers() {
+        return memberCount < getMinWorkers() && streamUnretiredRecords().count() < getMinWorkers();
     }
 
     /** Returns whether this start of the worker has shut down, so that a poll from it can only be a late one. */
@@ -85,57 +95,50 @@ public final class Membership {
     }
 
     void initializeMinWorkers(int count) {
-        if (minWorkers == 0) {
-            minWorkers = count;
+        if (getMinWorkers() == 0) {
+            fleet.setMinWorkers(count);
+        }
+    }
+
+    /** Forgets the workers and the {@code min_workers} of another cluster, once for each {@code newRestoreId} but 0. */
+    void applyRestore(long newRestoreId, int minWorkers) {
+        if (newRestoreId != 0 && newRestoreId != restoreId) {
+            restoreId = newRestoreId;
+            recordsById.clear();
+            memberCount = 0;
+            version++;
+            fleet = new Fleet(MembershipRecord.getDefaultInstance(), 0);
+            fleet.setMinWorkers(minWorkers);
         }
     }
 
     void applyWorkerChange(WorkerRecord change, long timeMs) {
-        WorkerRecord previous = getRecord(change.getWorker().getWorkerId());
-        WorkerState state = previous.getState();
-        boolean isNew = state != change.getState() || (isMember(change) && !isMemberOnMachine(change.getWorker()));
-        if (state == WorkerState.WORKER_STATE_RETIRED || !isNew || hasLeft(change.getWorker())) {
+        WorkerIdentity worker = change.getWorker();
+        WorkerRecord previous = getRecord(worker.getWorkerId());
+        boolean isNew = previous.getState() != change.getState() || (isMember(change) && !hasJoined(worker));
+        if (previous.getState() == WorkerState.WORKER_STATE_RETIRED || !isNew || hasLeft(worker)) {
             return;
         }
         boolean isDeparture = change.getIsDeparture() && isMember(previous);
-        if (isDeparture && departureCount++ == 0) {
-            memberCountBeforeDepartures = memberCount;
-            lastJoinBeforeDeparturesMs = recordsById.values().stream()
-                    .filter(Membership::isMember)
-                    .mapToLong(WorkerRecord::getChangeTimeMs)
-                    .max()
-                    .orElseThrow();
-        }
-        if (isMember(previous) && wasReplacedBeforeDepartures(previous, change)) {
-            memberCountBeforeDepartures--;
-        }
         putRecord(change.toBuilder()
                 .setIsDeparture(isDeparture)
                 .setChangeTimeMs(timeMs)
                 .build());
-        if (isMember(change)) {
-            // A worker under another name offsets a departure only if it does not replace an evicted one.
-            int remainingCount = departureCount - (previous.getIsDeparture() ? 1 : 0);
-            departureCount = Math.max(0, Math.min(remainingCount, memberCountBeforeDepartures - memberCount));
+        if (isMember(change) && !isMember(previous)) {
+            fleet.addEvent(previous.getIsDeparture() ? Kind.KIND_RETURN : Kind.KIND_JOIN, timeMs, timeMs);
+        } else if (isMember(previous) && !isMember(change)) {
+            long endMs = change.hasLastPollTimeMs()
+                    ? Math.max(change.getLastPollTimeMs(), previous.getChangeTimeMs())
+                    : timeMs;
+            fleet.addEvent(isDeparture ? Kind.KIND_DEPARTURE : Kind.KIND_LOSS, endMs, timeMs);
         }
-    }
-
-    /**
-     * Returns whether {@code eviction} shows that {@link #memberCountBeforeDepartures} counts both a dead worker and its
-     * replacement. That count never falls below {@link #minWorkers} this way, so a wrong guess cannot withhold verdicts.
-     */
-    private boolean wasReplacedBeforeDepartures(WorkerRecord member, WorkerRecord eviction) {
-        return eviction.hasLastPollTimeMs()
-                && Math.max(eviction.getLastPollTimeMs(), member.getChangeTimeMs()) < lastJoinBeforeDeparturesMs
-                && memberCountBeforeDepartures > minWorkers;
     }
 
     void applyRequest(MembershipRequest request) {
         if (request.hasRetireWorkerId()) {
             retireWorker(request.getRetireWorkerId());
         } else if (request.getSetMinWorkers() >= 1) {
-            minWorkers = request.getSetMinWorkers();
-            departureCount = 0;
+            fleet.setMinWorkers(request.getSetMinWorkers());
             version++;
         } else {
             throw new InputException("min_workers is " + request.getSetMinWorkers() + "; expected at least 1");
@@ -143,14 +146,15 @@ public final class Membership {
     }
 
     MembershipRecord toRecord() {
-        return MembershipRecord.newBuilder()
-                .setMinWorkers(minWorkers)
+        return fleet.toRecord()
                 .setVersion(version)
-                .setDepartureCount(departureCount)
-                .setMemberCountBeforeDepartures(memberCountBeforeDepartures)
-                .setLastJoinBeforeDeparturesMs(lastJoinBeforeDeparturesMs)
+                .setRestoreId(restoreId)
                 .addAllWorkers(recordsById.values())
                 .build();
+    }
+
+    private Stream<WorkerRecord> streamUnretiredRecords() {
+        return recordsById.values().stream().filter(record -> record.getState() != WorkerState.WORKER_STATE_RETIRED);
     }
 
     private WorkerRecord getRecord(String workerId) {
@@ -166,9 +170,7 @@ public final class Membership {
             return;
         }
         putRecord(record.toBuilder().setState(WorkerState.WORKER_STATE_RETIRED).build());
-        if (memberCount < getMinWorkers()) {
-            minWorkers = Math.max(1, minWorkers - 1);
-        }
+        fleet.retireWorker(isMember(record));
     }
 
     private void putRecord(WorkerRecord record) {

@@ -143,6 +143,10 @@ final class ReconstructedResult {
         return sets.build();
     }
 
+    List<Finding> getFindings() {
+        return findings;
+    }
+
     boolean hasFindings() {
         return !findings.isEmpty();
     }

@@ -71,7 +71,8 @@ final class ReportHandler {
             }
             if (step.hasCurrentSearch()
                     && isFirstFailureOfTask(report)
-                    && !witnesses.acceptFailure(TaskReports.decodeRun(report).experiment(), worker, membership)) {
+                    && !witnesses.acceptFailure(
+                            TaskReports.decodeRun(report).experiment(), worker, membership, step.timeMs())) {
                 return Disposition.DISPOSITION_DISCARDED;
             }
         } else if (!TaskReports.hasNoFailedControl(report)) {
@@ -174,11 +175,12 @@ final class ReportHandler {
         WorkerIdentity witness = campaign.needsTargetChecks()
                 ? campaign.findWitness(run.id(), FailureWitnesses.computeKey(run.experiment()))
                 : null;
-        if (witness != null && !witnesses.mayConfirm(worker, witness, membership)) {
+        if (witness != null && !witnesses.mayConfirm(worker, witness, membership, step.timeMs())) {
             return;
         }
-        int memberCount =
-                witness == null ? membership.getMemberCount() : witnesses.countConfirmingMembers(witness, membership);
+        int memberCount = witness == null
+                ? membership.getMemberCount()
+                : witnesses.countConfirmingMembers(witness, membership, step.timeMs());
         if (failedAttempts.addAndCheckExhausted(run.id(), report.getFailure(), memberCount)) {
             if (witness != null) {
                 witnesses.recordConfirmation(FailureWitnesses.computeKey(run.experiment()), worker, witness);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.campaign.proto.Discovery;
 import org.ldfi.campaign.proto.Disposition;
 import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.StopReason;
@@ -24,8 +25,11 @@ import org.ldfi.solver.proto.OutcomeCode;
  * missing, broken or of another build.
  *
  * <p>A failure is accepted only together with a <em>control run</em> that passed on the same worker. If nothing has
- * passed on any member, the target itself fails without faults, and its answers are accepted. A worker is
- * <em>checked</em> once it has reported a pass, which shows its version, or a reason why it has none.
+ * passed on any member, the target itself fails without faults, and its answers are accepted.
+ *
+ * <p>A worker is <em>checked</em> once a run has passed on it, which shows its version. A check belongs to one start of
+ * the worker, and to a target instance that started after the campaign's last resume. The final verdict needs a checked
+ * member, and waits for the others unless they are <em>left out</em>.
  */
 public final class TargetChecks {
     /** The task id of a lease that asks only for a control run. The search issues no negative id. */
@@ -45,8 +49,14 @@ public final class TargetChecks {
         initialRecord.getWorkersList().forEach(check -> checksByWorkerId.put(check.getWorkerId(), check));
     }
 
-    public boolean isChecked(String workerId) {
-        return checksByWorkerId.containsKey(workerId);
+    /** If no run has ever passed, a failure without faults is all that a worker can show. */
+    public boolean isChecked(WorkerIdentity worker) {
+        WorkerCheck check = findCheck(worker);
+        return check != null && (check.getHasPassed() || (check.getHasAnswered() && !record.getHasPassed()));
+    }
+
+    public int getResumeCount() {
+        return record.getResumeCount();
     }
 
     /** Returns whether any run of the campaign has passed, on any worker. */
@@ -69,21 +79,23 @@ public final class TargetChecks {
         return getCheck(workerId).getProblem();
     }
 
-    /** Returns whether the worker has failed to run the target so often in a row that no result waits for it. */
-    boolean isUnableToRun(String workerId) {
-        return getCheck(workerId).getProblemCount() >= FailedAttempts.REQUIRED_FAILURE_COUNT;
+    /** Returns whether the worker has failed to run the target so often in a row, last in this start, that no result waits for it. */
+    boolean isUnableToRun(WorkerIdentity worker) {
+        WorkerCheck check = findCheck(worker);
+        return check != null && check.getProblemCount() >= FailedAttempts.REQUIRED_FAILURE_COUNT;
     }
 
     /**
-     * Returns the members whose check the final verdict awaits. Once {@code min_workers} members are checked, it awaits
-     * none that joined after {@code lastExperimentStartMs}: such a worker has contributed no result, and its control run
-     * would outlast the search.
+     * Returns the members whose check the final verdict awaits: all of them, until one is checked. Once {@code min_workers}
+     * members are checked or left out, it awaits none that joined after {@code lastExperimentStartMs}: such a worker has
+     * contributed no result, and its control run would outlast the search.
      */
     List<String> findUncheckedMembers(Membership membership, long lastExperimentStartMs) {
+        boolean hasCheckedMember = membership.streamMembers().anyMatch(this::isChecked);
         List<String> uncheckedIds = membership
                 .streamMembers()
+                .filter(member -> !hasCheckedMember || !(isChecked(member) || isLeftOut(member)))
                 .map(WorkerIdentity::getWorkerId)
-                .filter(id -> !isChecked(id))
                 .toList();
         return membership.getMemberCount() - uncheckedIds.size() < membership.getMinWorkers()
                 ? uncheckedIds
@@ -92,13 +104,24 @@ public final class TargetChecks {
                         .toList();
     }
 
-    boolean isVersionChosen() {
+    public boolean isVersionChosen() {
         return record.getIsVersionChosen();
     }
 
     /** Forgets the checks before a campaign continues, because the machines may have changed since. */
-    void resetChecks() {
+    void resetChecks(Step step) {
         checksByWorkerId.clear();
+        if (step.hasResumeCounts()) {
+            record.setResumeCount(record.getResumeCount() + 1);
+        }
+    }
+
+    /** Returns whether the campaign's build has made {@code discovery}. It pins the version, as a result does. */
+    boolean acceptDiscovery(Discovery discovery, String workerId) {
+        if (!isVersionPinned() && !discovery.getTargetVersion().isEmpty()) {
+            pinVersion(discovery.getTargetVersion(), workerId);
+        }
+        return !discovery.hasTargetVersion() || discovery.getTargetVersion().equals(summary.getTargetVersion());
     }
 
     void setVersionChosen(boolean isChosen) {
@@ -152,11 +175,12 @@ public final class TargetChecks {
     Disposition checkReport(TaskReport report, WorkerIdentity worker, Membership membership) {
         String workerId = worker.getWorkerId();
         ReportId reportId = new ReportId(worker, report.getSequence());
-        FailureKind kind = report.getFailure().getKind();
-        boolean hasControlFailed =
-                report.getTaskId() < 0 && report.hasFailure() && kind != FailureKind.FAILURE_KIND_WORKER;
-        if (kind == FailureKind.FAILURE_KIND_INFRASTRUCTURE || hasControlFailed) {
-            recordProblem(reportId, false, report.getFailure().getMessage());
+        if (isFailureOfWorkersTarget(report)) {
+            recordProblem(
+                    reportId,
+                    WorkerCheck.newBuilder()
+                            .setProblem(report.getFailure().getMessage())
+                            .setIsFinal(report.getFailure().getIsOverdue()));
             return null;
         }
         JudgementMessage own = report.getResult().getRan().getJudgement();
@@ -173,27 +197,36 @@ public final class TargetChecks {
         if (hasOwnPass || (report.hasControl() && isPass(report.getControl()))) {
             record.setHasPassed(true).putAllBuildChecksums(report.getBuildChecksumsMap());
             summary.putAllBuildChecksums(report.getBuildChecksumsMap());
-            checksByWorkerId.put(
-                    workerId,
-                    getCheck(workerId).toBuilder()
-                            .setWorkerId(workerId)
-                            .clearProblem()
-                            .clearProblemCount()
-                            .clearHasAnswered()
-                            .build());
+            if (report.getResumeCount() >= record.getResumeCount()) {
+                checksByWorkerId.put(
+                        workerId,
+                        getCheck(workerId).toBuilder()
+                                .setWorkerId(workerId)
+                                .setIncarnation(worker.getIncarnation())
+                                .setHasPassed(true)
+                                .clearProblem()
+                                .clearProblemCount()
+                                .clearHasAnswered()
+                                .clearIsFinal()
+                                .build());
+            }
             return null;
         }
         if (!report.hasControl()) {
             return null;
         }
         recordProblem(
-                reportId, true, "its control run failed: " + report.getControl().getReason());
+                reportId,
+                WorkerCheck.newBuilder()
+                        .setProblem(
+                                "its control run failed: " + report.getControl().getReason())
+                        .setHasAnswered(true));
         boolean failsEverywhere = !record.getHasPassed()
                 && membership.getMemberCount() >= membership.getMinWorkers()
                 && membership
                         .streamMembers()
-                        .map(WorkerIdentity::getWorkerId)
-                        .allMatch(id -> isUnableToRun(id) || getCheck(id).getHasAnswered());
+                        .allMatch(member -> isUnableToRun(member)
+                                || getCheck(member.getWorkerId()).getHasAnswered());
         return failsEverywhere ? null : Disposition.DISPOSITION_CONTROL_FAILED;
     }
 
@@ -208,12 +241,10 @@ public final class TargetChecks {
                 + "; deploy one build on every worker, or name the expected one with --target-version, and start a new campaign";
     }
 
-    /** Names the workers that are left out, unless the target fails on all of them. */
+    /** Names the workers whose last run had a problem, unless the target has never passed. */
     List<String> listNotices() {
         List<String> notices = new ArrayList<>();
-        if (checksByWorkerId.values().stream()
-                        .anyMatch(check -> check.getProblem().isEmpty())
-                && summary.getStopReason() != StopReason.STOP_REASON_MIXED_VERSIONS) {
+        if (record.getHasPassed() && summary.getStopReason() != StopReason.STOP_REASON_MIXED_VERSIONS) {
             checksByWorkerId.forEach((workerId, check) -> {
                 if (!check.getProblem().isEmpty()) {
                     notices.add("worker " + workerId + " was left out: " + check.getProblem());
@@ -232,6 +263,13 @@ public final class TargetChecks {
         return record.clone().addAllWorkers(checksByWorkerId.values()).build();
     }
 
+    /** Returns whether the worker could not start its target, or got no answer in a control run or a verification. */
+    public static boolean isFailureOfWorkersTarget(TaskReport report) {
+        FailureKind kind = report.getFailure().getKind();
+        return kind == FailureKind.FAILURE_KIND_INFRASTRUCTURE
+                || (report.getTaskId() < 0 && report.hasFailure() && kind != FailureKind.FAILURE_KIND_WORKER);
+    }
+
     static boolean isPass(JudgementMessage judgement) {
         return judgement.getOutcome() == OutcomeCode.OUTCOME_PASS && !judgement.hasNondeterminism();
     }
@@ -243,17 +281,33 @@ public final class TargetChecks {
             return true;
         }
         if (!isVersionPinned()) {
-            summary.setTargetVersion(version);
-            record.setPinningWorkerId(reportId.worker().getWorkerId());
+            pinVersion(version, reportId.worker().getWorkerId());
         } else if (!version.equals(summary.getTargetVersion())) {
             recordProblem(
                     reportId,
-                    false,
-                    "the target reports " + describeVersion(version) + ", but the campaign has "
-                            + describeVersion(summary.getTargetVersion()));
+                    WorkerCheck.newBuilder()
+                            .setProblem("the target reports " + describeVersion(version) + ", but the campaign has "
+                                    + describeVersion(summary.getTargetVersion()))
+                            .setIsFinal(true));
             return false;
         }
         return true;
+    }
+
+    private void pinVersion(String version, String workerId) {
+        summary.setTargetVersion(version);
+        record.setPinningWorkerId(workerId);
+    }
+
+    private boolean isLeftOut(WorkerIdentity worker) {
+        WorkerCheck check = findCheck(worker);
+        return check != null && (check.getIsFinal() || isUnableToRun(worker));
+    }
+
+    /** Returns the check of this start of {@code worker}. */
+    private @Nullable WorkerCheck findCheck(WorkerIdentity worker) {
+        WorkerCheck check = checksByWorkerId.get(worker.getWorkerId());
+        return check != null && check.getIncarnation() == worker.getIncarnation() ? check : null;
     }
 
     private boolean isVersionPinned() {
@@ -265,12 +319,16 @@ public final class TargetChecks {
     }
 
     /** A worker repeats a report until it is acknowledged, so only a later sequence counts. Formats 1 and 3 have none. */
-    private void recordProblem(ReportId reportId, boolean hasAnswered, String problem) {
+    private void recordProblem(ReportId reportId, WorkerCheck.Builder problem) {
         WorkerIdentity worker = reportId.worker();
+        WorkerCheck previous = findCheck(worker);
         WorkerCheck.Builder check = getCheck(worker.getWorkerId()).toBuilder()
                 .setWorkerId(worker.getWorkerId())
-                .setProblem(problem)
-                .setHasAnswered(hasAnswered);
+                .setIncarnation(worker.getIncarnation())
+                .setHasPassed(previous != null && previous.getHasPassed() && !problem.getIsFinal())
+                .setProblem(problem.getProblem())
+                .setHasAnswered(problem.getHasAnswered())
+                .setIsFinal(problem.getIsFinal());
         if (reportId.sequence() == 0
                 || reportId.sequence() > check.getProblemSequence()
                 || worker.getIncarnation() != check.getProblemIncarnation()) {

@@ -90,6 +90,16 @@ final class Verdicts {
         record.getStatusBuilder().addNotices(conflict);
     }
 
+    /** Returns whether the logged facts of the running {@code campaign} allow a stop for {@code reason}. */
+    static boolean allowsStop(Campaign campaign, StopReason reason, Step step) {
+        return switch (reason) {
+            case STOP_REASON_CANCELLED, STOP_REASON_INTERNAL_ERROR, STOP_REASON_LIMIT_EXCEEDED -> true;
+            case STOP_REASON_MAX_EXPERIMENTS, STOP_REASON_MAX_DURATION, STOP_REASON_FLAKY, STOP_REASON_UNTESTED ->
+                step.hasCurrentSearch() ? reason == campaign.findSpentBudget(step.timeMs()) : !step.hasEndRecords();
+            default -> false;
+        };
+    }
+
     /** Returns whether the search ran to its end, and was not stopped. */
     static boolean hasSearchEnded(StopReason reason) {
         return reason == StopReason.STOP_REASON_COMPLETE

@@ -47,7 +47,7 @@ public final class Verifications {
 
     /** Returns whether {@code worker} has unverified results, and can still run the target. */
     public boolean needsVerification(WorkerIdentity worker) {
-        return !listStarts(worker).isEmpty() && !campaign.getTargetChecks().isUnableToRun(worker.getWorkerId());
+        return !listStarts(worker).isEmpty() && !campaign.getTargetChecks().isUnableToRun(worker);
     }
 
     /** Returns whether the end of the running campaign must wait for a verification. */

@@ -29,6 +29,7 @@ final class Attempt {
     private final @Nullable Experiment control;
     private final @Nullable ByteString script;
     private final boolean needsFreshTarget;
+    private final int resumeCount;
     private @Nullable Thread thread;
     private volatile boolean interrupted;
 
@@ -44,6 +45,9 @@ final class Attempt {
         this.isWaiting = lease.getIsWaiting();
         this.control = campaign.controlExperiment;
         this.needsFreshTarget = lease.getFreshTarget();
+        this.resumeCount = needsFreshTarget || message.getRun().getFreshTarget()
+                ? lease.getResumeCount()
+                : campaign.firstResumeCount;
     }
 
     TaskReport.Builder run() {
@@ -53,7 +57,8 @@ final class Attempt {
         try {
             return interrupted
                     ? Reports.ofFailure(FailureKind.FAILURE_KIND_WORKER, "the task was interrupted", false)
-                    : runner.runTask(task, script, needsFreshTarget, control, () -> interrupted);
+                    : runner.runTask(task, script, needsFreshTarget, control, () -> interrupted)
+                            .setResumeCount(resumeCount);
         } finally {
             setThread(null);
             // The next task on this thread must not see the interrupt.

@@ -39,6 +39,9 @@ final class LoadedCampaign {
     @Nullable
     Experiment controlExperiment;
 
+    /** The lowest {@code resume_count} of the leases so far. An instance of {@link #targets} may be that old. */
+    int firstResumeCount = Integer.MAX_VALUE;
+
     int runningJobCount;
     boolean preparing;
     boolean unloaded;
@@ -86,6 +89,7 @@ final class LoadedCampaign {
         LoadedCampaign successor = new LoadedCampaign(id, discoveries, chunks, onArrival);
         successor.definition = definition;
         successor.targets = targets;
+        successor.firstResumeCount = firstResumeCount;
         targets = null;
         if (runner != null) {
             runner.abandonExperiments();
@@ -143,6 +147,7 @@ final class LoadedCampaign {
 
     private void addLease(Lease lease) {
         Timeline.recordStep("leased", id, lease.getTask().getId());
+        firstResumeCount = Math.min(firstResumeCount, lease.getResumeCount());
         PendingLease pending = new PendingLease(lease);
         pendingLeases.add(pending);
         if (lease.hasAttachment()) {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.CoverageCodec;
 import org.ldfi.campaign.DiscoveryKey;
 import org.ldfi.campaign.proto.CampaignDefinition;
@@ -29,10 +30,13 @@ final class WorkerDiscoveries implements CampaignContext {
     private final boolean isEmbedded;
     private final Consumer<List<Discovery>> reporter;
     private final List<String> loggedTexts = new ArrayList<>();
-    private final Set<DiscoveryKey> knownKeys = new HashSet<>();
-    private final Map<DiscoveryKey, Discovery> pendingByKey = new LinkedHashMap<>();
+    private final Set<DiscoveryKey> loggedKeys = new HashSet<>();
+    /** The log omits the discoveries of another build than the campaign's, so each version has its own entry for a key. */
+    private final Map<PendingKey, Discovery> pendingByKey = new LinkedHashMap<>();
 
-    private String targetVersion = "";
+    private record PendingKey(DiscoveryKey key, @Nullable String targetVersion) {}
+
+    private @Nullable String targetVersion;
     private boolean needsOneMachine;
 
     /** Set before the target is loaded. */
@@ -47,10 +51,10 @@ final class WorkerDiscoveries implements CampaignContext {
     synchronized void addLoggedDiscoveries(List<Discovery> discoveries) {
         for (Discovery discovery : discoveries) {
             loggedTexts.add(discovery.getText());
-            knownKeys.add(DiscoveryKey.of(discovery));
-            pendingByKey.remove(DiscoveryKey.of(discovery));
+            loggedKeys.add(DiscoveryKey.of(discovery));
             needsOneMachine |= discovery.getNeedsOneMachine();
         }
+        pendingByKey.keySet().removeIf(pending -> loggedKeys.contains(pending.key()));
     }
 
     synchronized boolean needsOneMachine() {
@@ -148,9 +152,10 @@ final class WorkerDiscoveries implements CampaignContext {
     }
 
     private synchronized void reportDiscovery(Discovery.Builder discovery) {
-        DiscoveryKey key = DiscoveryKey.of(discovery);
-        if (knownKeys.add(key)) {
-            pendingByKey.put(key, discovery.setTargetVersion(targetVersion).build());
+        PendingKey pending = new PendingKey(DiscoveryKey.of(discovery), targetVersion);
+        if (!loggedKeys.contains(pending.key()) && !pendingByKey.containsKey(pending)) {
+            pendingByKey.put(
+                    pending, (targetVersion == null ? discovery : discovery.setTargetVersion(targetVersion)).build());
             reporter.accept(listPendingDiscoveries());
         }
     }

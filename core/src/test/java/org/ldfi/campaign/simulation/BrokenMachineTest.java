@@ -179,11 +179,17 @@ class BrokenMachineTest {
         assertThat(status.getNoticesList()).singleElement().asString().contains("worker-0 was left out", "'old'");
     }
 
-    @Test
-    void aWorkerThatHangsDelaysTheVerdictBySecondsAndIsNamed() {
+    @ParameterizedTest
+    @CsvSource({"new, 20000", "'', 320000"})
+    void aWorkerThatHangsDelaysTheVerdictUntilATimeoutAndIsNamed(String chosenVersion, long timeoutMs) {
+        deployVersions("", null);
+        definition.getTargetBuilder().setVersion(chosenVersion);
         cluster.workers.get(3).taskTimeMs = () -> 10_000_000;
+        long id = cluster.submit(definition);
 
-        assertThat(awaitStatus(cluster.submit(definition)).getNoticesList())
+        cluster.awaitEnd(id, timeoutMs);
+
+        assertThat(cluster.getStatus(id).getNoticesList())
                 .singleElement()
                 .asString()
                 .contains("worker-3 was left out", "unknown");
@@ -192,11 +198,12 @@ class BrokenMachineTest {
     @Test
     void anOverdueWorkerWithAnotherVersionContributesNoResultToTheVerdict() {
         deployVersions("worker-3", "old");
-        cluster.workers.get(3).taskTimeMs = () -> 30_000;
+        cluster.workers.get(3).taskTimeMs = () -> 400_000;
         long id = cluster.submit(definition);
-        CampaignStatus status = awaitStatus(id);
+        cluster.awaitEnd(id, 320_000);
+        CampaignStatus status = cluster.getStatus(id);
 
-        cluster.simulator.runFor(120_000);
+        cluster.simulator.runFor(600_000);
 
         assertThat(status.getSummary().getStopReason()).isEqualTo(StopReason.STOP_REASON_COMPLETE);
         assertThat(cluster.getStatus(id).getSummary()).isEqualTo(status.getSummary());

@@ -71,8 +71,10 @@ class ChurnTest {
 
         cluster.simulator.runFor(EXPERIMENT_MS + FAULT_INTERVAL_MS);
 
-        assertThat(cluster.getCampaign(id).getTargetChecks().isChecked(late.host))
-                .isFalse();
+        assertThat(getMembership(cluster).streamMembers())
+                .filteredOn(member -> member.getWorkerId().equals(late.host))
+                .singleElement()
+                .matches(member -> !cluster.getCampaign(id).getTargetChecks().isChecked(member));
         assertThat(cluster.getStatus(id).getSummary().getVerdict())
                 .isEqualTo(isAwaited ? Verdict.VERDICT_NONE : Verdict.VERDICT_NO_BUG);
         assertThat(cluster.getStatus(id).getVerdictBlockersList())

@@ -414,7 +414,11 @@ class ReportAcceptanceTest extends DeployedTargetTestBase {
         };
         long id = cluster.submit(definition);
         cluster.simulator.runUntil(
-                () -> cluster.getCampaign(id).getTargetChecks().isChecked("worker-0"), TIMEOUT_MS);
+                () -> !cluster.getCampaign(id)
+                        .getTargetChecks()
+                        .getProblem("worker-0")
+                        .isEmpty(),
+                TIMEOUT_MS);
 
         for (int copy = 0; copy < 3; copy++) {
             sendReport(findCommittedReport(
@@ -425,7 +429,7 @@ class ReportAcceptanceTest extends DeployedTargetTestBase {
                 WorkerIdentity.newBuilder().setWorkerId("worker-1").build();
         assertThat(cluster.getCampaign(id)
                         .getWitnesses()
-                        .mayConfirm(witness, witness, cluster.checker.getState().getMembership()))
+                        .mayConfirm(witness, witness, cluster.checker.getState().getMembership(), 0))
                 .isFalse();
     }
 

@@ -41,6 +41,9 @@ final class SimulatedTarget {
         void verifyAnswers(String host, CampaignContext campaign) throws TargetException;
     }
 
+    /** What the factories have joined last, by host. */
+    final Map<String, CampaignContext> campaignsByHost = new HashMap<>();
+
     /** Gives the answers that the behaviours replace. */
     Target delegate;
 
@@ -75,6 +78,7 @@ final class SimulatedTarget {
             @Override
             public void joinCampaign(CampaignContext newCampaign) {
                 campaign = newCampaign;
+                campaignsByHost.put(host, newCampaign);
             }
 
             @Override

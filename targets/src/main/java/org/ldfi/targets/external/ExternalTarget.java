@@ -76,7 +76,7 @@ public final class ExternalTarget implements Target {
         offersProbes = answer.offersProbes();
         declaredKinds = answer.faultKinds();
         checkFaultKinds(experiment.faults().faults().stream().map(Fault::kind).toList());
-        counterNames.addRun(answer.assertedCounters(), answer.incrementedCounters());
+        counterNames.addRun(answer.evidence(), answer.assertedCounters(), answer.incrementedCounters());
         Promises promises = answer.evidence().promises();
         return answer.evidence().withPromises(promises.withServiceDigests(serviceDigests));
     }

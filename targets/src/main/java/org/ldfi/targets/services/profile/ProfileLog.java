@@ -3,7 +3,6 @@ package org.ldfi.targets.services.profile;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.CampaignContext;
@@ -44,7 +43,9 @@ public final class ProfileLog {
         if (campaign == null) {
             return;
         }
-        campaign.setTargetVersion(Objects.requireNonNullElse(buildId, ""));
+        if (buildId != null) {
+            campaign.setTargetVersion(buildId);
+        }
         String text = JsonMapper.shared().writeValueAsString(new Entry(buildId, discovery));
         if (discovery instanceof ProfileUpdate.Invalidation invalidation) {
             campaign.restartSearch(text, invalidation.reason());

@@ -1,0 +1,166 @@
+package org.ldfi.campaign.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.campaign.ArchiveStore;
+import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.Meshes;
+import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.CancelRequest;
+import org.ldfi.campaign.proto.Command;
+import org.ldfi.campaign.proto.LogEntry;
+import org.ldfi.campaign.proto.StopProposal;
+import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.Submission;
+import org.ldfi.campaign.proto.SubmitRequest;
+import org.ldfi.campaign.scheduler.CoordinatorOptions;
+import org.ldfi.campaign.state.CampaignStateMachine;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.RunNotes;
+import org.ldfi.solver.Finding;
+import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SearchVersion;
+import org.ldfi.solver.SolverCodec;
+
+/** A finding that one search version has published is in every later status and result, also under another version. */
+class UpgradedFindingsTest {
+    private static final long TIMEOUT_MS = 600_000;
+    private static final long MAX_DURATION_MS = 10 * TIMEOUT_MS;
+
+    private final SimulatedCluster cluster = SimulatedCluster.start(2, CoordinatorOptions.DEFAULT);
+
+    @ParameterizedTest
+    @CsvSource({
+        "GUARDED, false, STOP_REASON_CANCELLED",
+        "GUARDED, false, STOP_REASON_MAX_DURATION",
+        "WHOLE_RUN, false, STOP_REASON_CANCELLED",
+        "WHOLE_RUN, true, STOP_REASON_MAX_DURATION"
+    })
+    void aStopAfterAnUpgradeAtAnyEntryKeepsThePublishedFindings(
+            SearchOptions.Mode mode, boolean isRealTime, StopReason reason) {
+        CampaignDefinition.Builder definition = defineCampaign(mode, isRealTime);
+        cluster.awaitEnd(cluster.submit(definition), TIMEOUT_MS);
+        List<String> finalIds = listFindingIds(cluster.checker.getState());
+        assertThat(finalIds).hasSizeGreaterThan(1);
+
+        CampaignStateMachine original = new CampaignStateMachine(ArchiveStore.IN_MEMORY);
+        for (int index = 0; index < cluster.consensus.committed.size(); index++) {
+            applyCommittedEntry(original, index, UnaryOperator.identity());
+            if (!original.getRunningCampaigns().isEmpty()) {
+                CampaignStateMachine upgraded = replayAsOtherVersion(index + 1);
+                applyCommand(upgraded, SearchVersion.CURRENT, 0, Command.newBuilder());
+                assertThat(listFindingIds(upgraded)).containsAll(listFindingIds(original));
+
+                applyCommand(upgraded, SearchVersion.CURRENT, MAX_DURATION_MS, createStop(reason));
+
+                assertThat(getStatus(upgraded).getSummary().getStopReason()).isEqualTo(reason);
+                assertThat(listFindingIds(upgraded))
+                        .as("upgrade after entry " + index)
+                        .containsAll(listFindingIds(original))
+                        .isSubsetOf(finalIds)
+                        .hasSize(getStatus(upgraded).getSummary().getConfirmedFindingCount());
+            }
+        }
+    }
+
+    @Test
+    void anEndedCampaignKeepsItsFindingsThroughAResumeAndTwoUpgrades() {
+        CampaignDefinition.Builder definition = defineCampaign(SearchOptions.Mode.GUARDED, false);
+        long id = cluster.submit(definition);
+        cluster.simulator.runUntil(() -> cluster.getCampaign(id).getStatus(0).getFindingsCount() > 0, TIMEOUT_MS);
+        CampaignStatus cancelled = cluster.call(coordinator -> coordinator.cancelCampaign(
+                CancelRequest.newBuilder().setCampaignId(id).build()));
+        assertThat(cancelled.getSummary().getStopReason()).isEqualTo(StopReason.STOP_REASON_CANCELLED);
+        CampaignStateMachine upgraded = replayAsOtherVersion(cluster.consensus.committed.size());
+        SubmitRequest.Builder resume =
+                SubmitRequest.newBuilder().setDefinition(definition).setResume(true);
+
+        applyCommand(
+                upgraded,
+                SearchVersion.CURRENT + 1,
+                0,
+                Command.newBuilder().setSubmission(Submission.newBuilder().setRequest(resume)));
+        assertThat(upgraded.getRunningCampaigns()).hasSize(1);
+        applyCommand(upgraded, SearchVersion.CURRENT, 0, createStop(StopReason.STOP_REASON_CANCELLED));
+
+        assertThat(CampaignClient.decodeFindings(getStatus(upgraded)))
+                .containsExactlyInAnyOrderElementsOf(CampaignClient.decodeFindings(cancelled));
+    }
+
+    @Test
+    void anUpgradeDoesNotRestoreFindingsThatADiscoveryHasWithdrawn() {
+        long id = cluster.submit(defineCampaign(SearchOptions.Mode.WHOLE_RUN, true));
+        cluster.simulator.runUntil(() -> cluster.getCampaign(id).getStatus(0).getFindingsCount() > 0, TIMEOUT_MS);
+
+        cluster.checker.clearCountedTasks();
+        cluster.getTarget("example").campaignsByHost.get("worker-0").restartSearch("rare", "a call is rare");
+
+        for (boolean hasFindings : List.of(false, true)) {
+            cluster.simulator.runUntil(
+                    () -> listFindingIds(cluster.checker.getState()).isEmpty() != hasFindings, TIMEOUT_MS);
+            CampaignStateMachine upgraded = replayAsOtherVersion(cluster.consensus.committed.size());
+            applyCommand(upgraded, SearchVersion.CURRENT, 0, Command.newBuilder());
+            assertThat(listFindingIds(upgraded))
+                    .containsExactlyInAnyOrderElementsOf(listFindingIds(cluster.checker.getState()));
+        }
+    }
+
+    private CampaignDefinition.Builder defineCampaign(SearchOptions.Mode mode, boolean isRealTime) {
+        CampaignDefinition.Builder definition = cluster.defineCampaign("example", Meshes.EXAMPLE, 2, mode);
+        if (isRealTime) {
+            cluster.checker.comparesWithOracle = false;
+            cluster.getTarget("example").behaviour = (run, evidence) -> new Evidence(
+                    evidence.passed(), evidence.reason(), null, false, false, evidence.spans(), null, RunNotes.NONE);
+        }
+        return definition.setExperimentDelayMs(100).setMaxDurationMs(MAX_DURATION_MS);
+    }
+
+    private CampaignStateMachine replayAsOtherVersion(int entryCount) {
+        CampaignStateMachine state = new CampaignStateMachine(ArchiveStore.IN_MEMORY);
+        for (int index = 0; index < entryCount; index++) {
+            applyCommittedEntry(state, index, entry -> entry.setSearchVersion(SearchVersion.CURRENT - 1));
+        }
+        return state;
+    }
+
+    private void applyCommittedEntry(CampaignStateMachine state, int index, UnaryOperator<LogEntry.Builder> editEntry) {
+        CommittedEntry committed = cluster.consensus.committed.get(index);
+        LogEntry entry = SolverCodec.parseMessage(LogEntry.parser(), committed.data());
+        state.applyEntry(
+                index + 1, committed.term(), editEntry.apply(entry.toBuilder()).build());
+    }
+
+    private static void applyCommand(
+            CampaignStateMachine state, long searchVersion, long delayMs, Command.Builder command) {
+        state.applyEntry(
+                state.getAppliedIndex() + 1,
+                0,
+                LogEntry.newBuilder()
+                        .setFormatVersion(CampaignStateMachine.FORMAT_VERSION)
+                        .setSearchVersion(searchVersion)
+                        .setTimeMs(state.getTimeMs() + delayMs)
+                        .addCommands(command)
+                        .build());
+    }
+
+    private static Command.Builder createStop(StopReason reason) {
+        return Command.newBuilder()
+                .setStop(StopProposal.newBuilder().setCampaignId(1).setReason(reason));
+    }
+
+    private static CampaignStatus getStatus(CampaignStateMachine state) {
+        return state.getCampaign(1).getStatus(state.getTimeMs()).build();
+    }
+
+    private static List<String> listFindingIds(CampaignStateMachine state) {
+        return CampaignClient.decodeFindings(getStatus(state)).stream()
+                .map(Finding::id)
+                .toList();
+    }
+}
