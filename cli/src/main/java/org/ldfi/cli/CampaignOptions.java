@@ -200,14 +200,19 @@ final class CampaignOptions {
                 : List.of(FaultSet.EMPTY);
     }
 
-    /** The result has a given fault only if there is exactly one. {@code spec} is null for a command that only the workers have registered. */
-    SearchOptions toSearchOptions(@Nullable TargetSpec spec, List<Request> requests, int searchWorkerCount) {
+    /**
+     * Returns the options of a command that searches one flow in one scope.
+     *
+     * @param spec null for a command that only the workers have registered
+     * @param given one of {@link #listGivenSets}, or the empty set if the caller adds the given faults itself
+     */
+    SearchOptions toSearchOptions(
+            @Nullable TargetSpec spec, FaultSet given, List<Request> requests, int searchWorkerCount) {
         CampaignScope scope = selectScope(spec);
         FaultFilter filter = scope.createFilter(spec == null ? OfferedKinds.COMMAND : spec.getOfferedKinds());
-        List<FaultSet> givenSets = listGivenSets(spec);
         return toSearchOptions(
                 spec,
-                givenSets.size() == 1 ? filter.withGiven(givenSets.get(0)) : filter,
+                filter.withGiven(given),
                 scope.resolveMaxFaults(),
                 scope.resolveMaxCrashes(),
                 1,

@@ -43,7 +43,7 @@ final class ExhaustiveCommand extends Subcommand {
         try (TargetFactory factory = targetOptions.createFactory(spec)) {
             int threadCount = campaignOptions.getWorkerCount(factory);
             SearchOptions options = campaignOptions.toSearchOptions(
-                    spec, requestsOption.readRequests(factory.getRequests()), threadCount);
+                    spec, FaultSet.EMPTY, requestsOption.readRequests(factory.getRequests()), threadCount);
             List<FaultSet> givenSets = campaignOptions.listGivenSets(spec);
             if (options.seeds().size() > 1 && !campaignOptions.hasExplicitSeeds()) {
                 getErr().println("Searching seed " + options.seeds().get(0) + " of the default seeds " + options.seeds()

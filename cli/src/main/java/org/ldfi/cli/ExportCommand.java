@@ -1,16 +1,18 @@
 package org.ldfi.cli;
 
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.GroupStatus;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.model.InputException;
-import org.ldfi.report.store.CampaignDirectoryWriter;
-import org.ldfi.report.store.PartsDirectory;
+import org.ldfi.report.store.CampaignManifest;
 import org.ldfi.report.store.PartsManifest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,54 +39,49 @@ final class ExportCommand extends Subcommand {
         try (ClusterConnection cluster = clusterOption.openConnection()) {
             CampaignClient client = cluster.getClient();
             GroupStatus group = client.getGroup(campaignId);
-            if (group.isDivided()) {
-                return exportParts(client, group);
-            }
-            CampaignStatus status = client.getExportableStatus(campaignId, SEARCH_TIMEOUT);
-            if (!CampaignClient.hasEnded(status)) {
-                throw new IncompleteException("campaign " + campaignId + " is still running; wait for it or cancel it");
-            }
-            CampaignDefinition definition = client.getDefinition(campaignId);
-            try (CampaignDirectoryWriter writer = outputOptions.openWriter(cluster.createManifest(definition))) {
-                if (!writer.getManifest().submissionKey().equals(definition.getSubmissionKey())) {
-                    throw new InputException(writer.getDirectory().getPath()
+            Map<Integer, CampaignStatus> statusesByIndex = readEnds(client, group);
+            RunDeadline deadline = RunDeadline.startClock(0);
+            try (CampaignOutput output = outputOptions.openOutput(createLayoutFactory(cluster, group), deadline)) {
+                if (!output.getSubmissionKey().equals(group.getDefinition().getKey())) {
+                    throw new InputException(output.getPath()
                             + ": the directory holds another campaign with the same options; choose another --output");
                 }
-                ResultExporter.exportResult(client, status, writer);
-                RunDeadline deadline = RunDeadline.startClock(0);
-                outputOptions.configureReruns(
-                        deadline, ClusterRerunner.createAdapter(client, definition, writer, deadline, getErr()));
-                return outputOptions.publishResult(writer.getDirectory(), getOut());
+                ClusterHost host = new ClusterHost(cluster);
+                output.storeInputs();
+                statusesByIndex.forEach((index, status) -> {
+                    CampaignDefinition definition =
+                            client.getDefinition(status.getSummary().getCampaignId());
+                    host.prepareReports(output, definition, deadline, getErr());
+                    output.exportPart(index, host.createManifest(definition), client, status);
+                });
+                return output.publishResult(getOut());
             }
         }
     }
 
-    private int exportParts(CampaignClient client, GroupStatus group) {
-        if (group.isRunning()) {
-            throw new IncompleteException("a part of the campaign is still running; wait for it or cancel it");
+    /** Returns the status of each part that the cluster has, by the part's index. */
+    private Map<Integer, CampaignStatus> readEnds(CampaignClient client, GroupStatus group) {
+        Map<Integer, CampaignStatus> statusesByIndex = new TreeMap<>();
+        for (int index = 0; index < group.parts().size() && !group.isRunning(); index++) {
+            Optional<CampaignSummary> summary = group.parts().get(index);
+            if (summary.isPresent()) {
+                statusesByIndex.put(
+                        index, client.getExportableStatus(summary.get().getCampaignId(), SEARCH_TIMEOUT));
+            }
         }
-        PartsManifest manifest = GroupManifests.getManifest(group);
-        List<Optional<CampaignSummary>> summaries = group.parts();
-        return PartsDirectory.runLocked(outputOptions.choosePath(manifest), manifest, directory -> {
-            if (!directory.manifest().submissionKey().equals(manifest.submissionKey())) {
-                throw new InputException(directory.path()
-                        + ": the directory holds another campaign with the same options; choose another --output");
-            }
-            PartsOutput output =
-                    new PartsOutput(directory, outputOptions.getReportOptions(), RunDeadline.startClock(0));
-            for (int index = 0; index < summaries.size(); index++) {
-                if (summaries.get(index).isPresent()) {
-                    long partId = summaries.get(index).orElseThrow().getCampaignId();
-                    CampaignStatus status = client.getExportableStatus(partId, SEARCH_TIMEOUT);
-                    if (!CampaignClient.hasEnded(status)) {
-                        throw new IncompleteException(
-                                "campaign " + partId + " is still running; wait for it or cancel it");
-                    }
-                    output.exportPart(index, client, client.getDefinition(partId), status);
-                }
-            }
-            directory.deleteClusterRun();
-            return output.publishResult(getOut());
-        });
+        if (group.isRunning() || !statusesByIndex.values().stream().allMatch(CampaignClient::hasEnded)) {
+            throw new IncompleteException("campaign " + campaignId + " is still running; wait for it or cancel it");
+        }
+        return statusesByIndex;
+    }
+
+    /** Returns the function that gives the layout of {@code group} in a directory. */
+    static Function<Path, OutputLayout> createLayoutFactory(ClusterConnection cluster, GroupStatus group) {
+        if (group.isDivided()) {
+            PartsManifest manifest = GroupManifests.getManifest(group);
+            return path -> new DividedLayout(path, manifest);
+        }
+        CampaignManifest manifest = cluster.createManifest(cluster.getClient().getDefinition(group.getId()));
+        return path -> new UndividedLayout(path, manifest);
     }
 }

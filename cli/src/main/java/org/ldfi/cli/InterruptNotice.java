@@ -1,13 +1,19 @@
 package org.ldfi.cli;
 
 import java.io.PrintWriter;
+import java.util.function.Supplier;
 
 /** Prints a message if the process is stopped, as by Ctrl-C, before this is closed. */
 final class InterruptNotice implements AutoCloseable {
     private final Thread hook;
 
     InterruptNotice(String message, PrintWriter err) {
-        hook = new Thread(() -> err.println("\nInterrupted. " + message), "interrupt-notice");
+        this(() -> message, err);
+    }
+
+    /** Another thread calls {@code message}. */
+    InterruptNotice(Supplier<String> message, PrintWriter err) {
+        hook = new Thread(() -> err.println("\nInterrupted. " + message.get()), "interrupt-notice");
         Runtime.getRuntime().addShutdownHook(hook);
     }
 

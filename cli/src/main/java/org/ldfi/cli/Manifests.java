@@ -2,7 +2,6 @@ package org.ldfi.cli;
 
 import java.util.Map;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.report.store.CampaignManifest;
@@ -19,6 +18,11 @@ final class Manifests {
     private static final String SCOPE_LABEL = "scope";
 
     private Manifests() {}
+
+    /** Returns the manifest of a definition that carries its target. */
+    static CampaignManifest createManifest(CampaignDefinition definition) {
+        return createManifest(definition, definition.getTarget().getSpecification());
+    }
 
     /** Returns a manifest that pins {@code specification}, which is empty if this client cannot read it. */
     static CampaignManifest createManifest(CampaignDefinition definition, String specification) {
@@ -39,9 +43,9 @@ final class Manifests {
     }
 
     /** Returns {@code definition} with the labels from which {@link #createManifest} derives the part's key. */
-    static CampaignDefinition attachPartKey(CampaignDefinition definition, @Nullable String flow, String scope) {
-        CampaignDefinition.Builder builder = definition.toBuilder().putLabels(SCOPE_LABEL, scope);
-        return (flow == null ? builder : builder.putLabels(FLOW_LABEL, flow)).build();
+    static CampaignDefinition attachPartKey(CampaignDefinition definition, PartKey key) {
+        CampaignDefinition.Builder builder = definition.toBuilder().putLabels(SCOPE_LABEL, key.scope());
+        return (key.flow() == null ? builder : builder.putLabels(FLOW_LABEL, key.flow())).build();
     }
 
     /** Returns whether the target's digest covers its behaviour, as a mesh's does and a command's does not. */

@@ -13,15 +13,13 @@ import org.ldfi.report.text.Formats;
 import org.ldfi.solver.SolverCodec;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Writes the output directory of a {@code run} whose cluster cannot be reached, from the last status that it saw. */
+/** Writes the result of a part whose cluster cannot be reached or does not start it, from the last status that {@code run} saw. */
 final class OutageResult {
-    private final Path clusterDirectory;
     private final CampaignDirectoryWriter writer;
     private CampaignStatus lastStatus;
     private boolean hasSeenStatus;
 
-    OutageResult(CampaignDefinition definition, Path clusterDirectory, CampaignDirectoryWriter writer) {
-        this.clusterDirectory = clusterDirectory;
+    OutageResult(CampaignDefinition definition, CampaignDirectoryWriter writer) {
         this.writer = writer;
         CampaignStatus.Builder status = CampaignStatus.newBuilder();
         status.getSummaryBuilder()
@@ -50,12 +48,11 @@ final class OutageResult {
     }
 
     /**
-     * Writes an incomplete result with the cause and the remedy. If this run saw no status, the export of an earlier run is
+     * Writes an incomplete result whose {@code message} has the cause and the remedy. If this run saw no status, the export of an earlier run is
      * the newest known state, and only gains that notice.
      */
-    void writeResult(UnavailableException cause) {
+    void writeResult(StopReason reason, String message) {
         CampaignDirectory directory = writer.getDirectory();
-        String message = describeOutage(cause, clusterDirectory, directory.getPath());
         if (directory.hasResult() && !hasSeenStatus) {
             CampaignResult earlier = directory.readResult();
             if (!earlier.notices().contains(message)) {
@@ -66,9 +63,7 @@ final class OutageResult {
             return;
         }
         CampaignStatus.Builder status = lastStatus.toBuilder();
-        status.getSummaryBuilder()
-                .setStopReason(StopReason.STOP_REASON_CLUSTER_UNAVAILABLE)
-                .setStopMessage(message);
+        status.getSummaryBuilder().setStopReason(reason).setStopMessage(message);
         ResultExporter.exportStatus(status.build(), sink -> {}, writer);
     }
 }

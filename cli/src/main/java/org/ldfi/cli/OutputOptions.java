@@ -1,19 +1,11 @@
 package org.ldfi.cli;
 
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.report.ReportOptions;
-import org.ldfi.report.Report;
-import org.ldfi.report.compare.Rerunner;
-import org.ldfi.report.store.CampaignDirectory;
-import org.ldfi.report.store.CampaignDirectoryWriter;
-import org.ldfi.report.store.CampaignManifest;
-import org.ldfi.report.store.PartsDirectory;
-import org.ldfi.report.store.PartsManifest;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -31,62 +23,18 @@ final class OutputOptions {
     @Mixin
     private ReportOptions reportOptions;
 
-    private RunDeadline deadline = RunDeadline.startClock(0);
-    private UnaryOperator<Rerunner> rerunnerAdapter = UnaryOperator.identity();
-
     ReportOptions getReportOptions() {
         return reportOptions;
     }
 
-    /** Returns the output directory of a campaign with several parts. */
-    Path choosePath(PartsManifest manifest) {
+    /** @param layoutFactory gives the campaign's layout in a directory */
+    CampaignOutput openOutput(Function<Path, OutputLayout> layoutFactory, RunDeadline deadline) {
         Path outputPath = path != null
                 ? path
                 : chooseDefaultPath(
-                        manifest.targetSource(),
-                        candidate -> PartsDirectory.find(candidate)
-                                .filter(stored -> !Files.exists(stored.getResultFile())
-                                        && stored.manifest().identity().equals(manifest.identity()))
-                                .isPresent());
-        reportOptions.checkBaselineDiffers(outputPath);
-        return outputPath;
-    }
-
-    CampaignDirectoryWriter openWriter(CampaignManifest manifest) {
-        Path outputPath = path == null
-                ? chooseDefaultPath(manifest.targetSource(), candidate -> holdsInterruptedRun(candidate, manifest))
-                : path;
-        deadline.readInput(() -> {
-            reportOptions.validateInputs(outputPath);
-            return outputPath;
-        });
-        CampaignDirectoryWriter writer = CampaignDirectoryWriter.open(outputPath, manifest);
-        try {
-            reportOptions.attachInputs(writer);
-            return writer;
-        } catch (RuntimeException e) {
-            writer.close();
-            throw e;
-        }
-    }
-
-    /**
-     * Sets how the reports run the target again.
-     *
-     * @param newRerunnerAdapter gives the campaign's rerunner from the one that uses this machine's traces
-     */
-    void configureReruns(RunDeadline newDeadline, UnaryOperator<Rerunner> newRerunnerAdapter) {
-        deadline = newDeadline;
-        rerunnerAdapter = newRerunnerAdapter;
-    }
-
-    /** Prints the summary of an exported campaign, writes its reports, and returns the exit code. */
-    int publishResult(CampaignDirectory directory, PrintWriter out) {
-        Report report = reportOptions.writeReports(directory, deadline::getRemainingMs, rerunnerAdapter);
-        ResultSummary.printProblems(report, directory.getPath(), out);
-        ResultSummary.printVerdict(report, directory.getPath(), out);
-        ReportOptions.printStatuses(report, out);
-        return ExitCode.ofReport(report);
+                        layoutFactory.apply(DEFAULT_PARENT).getTargetSource(),
+                        candidate -> layoutFactory.apply(candidate).holdsInterruptedRun());
+        return new CampaignOutput(layoutFactory.apply(outputPath), reportOptions, deadline);
     }
 
     /** Returns the directory of an interrupted run of this campaign, or else the first unused NAME, NAME-2, ... */
@@ -103,15 +51,5 @@ final class OutputOptions {
                 return candidate;
             }
         }
-    }
-
-    /** Only a mesh resumes unasked: the user may have interrupted a command in order to change its code. */
-    private static boolean holdsInterruptedRun(Path candidate, CampaignManifest manifest) {
-        if (!CampaignDirectory.holdsCampaign(candidate) || !Manifests.isPinnedByContent(manifest.targetSpec())) {
-            return false;
-        }
-        CampaignDirectory directory = CampaignDirectory.open(candidate);
-        return (!directory.hasResult() || directory.findUnfinishedRun().isPresent())
-                && directory.readManifest().identity().equals(manifest.identity());
     }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
@@ -33,13 +34,20 @@ import org.ldfi.targets.TargetSpec;
  */
 record PartPlan(String sourceName, List<Search> searches, List<ScopeLimit> limits) {
     private static final int MAX_NAME_LENGTH = 120;
+    private static final Pattern NON_YAML_CHARACTER =
+            Pattern.compile("[\\x7f-\\x9f\\u2028\\u2029\\ufeff\\ufffe\\uffff\\p{Cs}]");
 
-    /** @param spec a mesh with only the part's flow and the endpoints that it calls */
+    /** @param spec unless the mesh is registered, one with only the part's flow and the endpoints that it calls */
     record Search(PartsManifest.Part part, TargetSpec.MeshText spec, SearchOptions options) {}
 
-    /** Leaves out each part whose runs pass and reach no injection point, unless all of its scope's parts are such. */
+    /**
+     * Leaves out each part whose runs pass and reach no injection point, unless all of its scope's parts are such.
+     *
+     * @param isRegistered whether the workers have {@code file}, whose digest they check; every part then runs the whole of it
+     */
     static PartPlan create(
             TargetSpec.MeshText file,
+            boolean isRegistered,
             PartSelection selection,
             CampaignOptions campaignOptions,
             RequestsOption requestsOption,
@@ -53,12 +61,7 @@ record PartPlan(String sourceName, List<Search> searches, List<ScopeLimit> limit
         MeshAssumptions assumptions = new MeshAssumptions(file.text());
         for (CampaignPart part : parts) {
             TargetSpec.MeshText spec = specsByFlow.computeIfAbsent(
-                    part.getFlowName(),
-                    name -> new TargetSpec.MeshText(
-                            file.sourceName(),
-                            MeshFile.formatJson(part.mesh()) + assumptions.formatComments(part.mesh()),
-                            null,
-                            file.serviceDelayMs()));
+                    part.getFlowName(), name -> isRegistered ? file : extractFlow(file, part.mesh(), assumptions));
             try (TargetFactory factory = spec.createFactory()) {
                 Search search = new Search(
                         createPart(part, usedNames),
@@ -98,6 +101,15 @@ record PartPlan(String sourceName, List<Search> searches, List<ScopeLimit> limit
                     "the parts that have no injection point in scope: " + String.join(", ", names)));
         }
         return new PartPlan(file.sourceName(), searches, limits);
+    }
+
+    /** The text is read as YAML, which allows some characters of a JSON string only as escapes. */
+    private static TargetSpec.MeshText extractFlow(TargetSpec.MeshText file, Mesh flow, MeshAssumptions assumptions) {
+        String json = NON_YAML_CHARACTER
+                .matcher(MeshFile.formatJson(flow))
+                .replaceAll(match -> "\\\\u%04x".formatted((int) match.group().charAt(0)));
+        return new TargetSpec.MeshText(
+                file.sourceName(), json + assumptions.formatComments(flow), null, file.serviceDelayMs());
     }
 
     /** Names differ also on a file system that ignores case. */

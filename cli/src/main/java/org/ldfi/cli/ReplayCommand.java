@@ -1,15 +1,16 @@
 package org.ldfi.cli;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.cli.report.PartBaselines;
-import org.ldfi.cli.report.PartFinder;
 import org.ldfi.cli.report.ShowCommand;
+import org.ldfi.cli.report.StoredPartKeys;
+import org.ldfi.cli.report.StoredParts;
 import org.ldfi.importer.FaultTopology;
 import org.ldfi.importer.IstioFaultWriter;
-import org.ldfi.mesh.Mesh;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Results;
@@ -60,8 +61,22 @@ final class ReplayCommand extends Subcommand {
         if (emitFormat != null && !emitFormat.equals("istio")) {
             throw new InputException("--emit must be 'istio', but is '" + emitFormat + "'");
         }
-        CampaignDirectory directory = InterruptedRuns.openDirectory(
-                PartFinder.listDirectories(path, findingId).get(0), getErr());
+        List<CampaignDirectory> parts = StoredParts.open(path, getErr()).listPartsWithId(findingId);
+        // A change may protect only some of the flows, so the finding is gone only if no part reproduces it.
+        boolean checksAllParts = parts.size() > 1 && emitFormat == null && targetOptions.findSpec() != null;
+        int exitCode = ExitCode.FINDINGS;
+        for (CampaignDirectory part : checksAllParts ? parts : parts.subList(0, 1)) {
+            if (exitCode != ExitCode.OK) {
+                if (checksAllParts) {
+                    getOut().println("Part " + part.getPath().getFileName() + ":");
+                }
+                exitCode = replayFinding(part);
+            }
+        }
+        return exitCode;
+    }
+
+    private int replayFinding(CampaignDirectory directory) throws TargetException {
         FindingRecord finding = Comparison.readFinding(directory, findingId);
         TargetSpec otherSpec = targetOptions.findSpec();
         TargetSpec spec =
@@ -107,15 +122,18 @@ final class ReplayCommand extends Subcommand {
                         : Map.of());
     }
 
-    /** Makes the campaign's flow the default of {@code --flow}. */
+    /** Makes the campaign's values the defaults of {@code --flow} and {@code --service-delay}. */
     private static TargetSpec selectPinnedFlow(TargetSpec spec, CampaignDirectory directory) {
-        Mesh.Flow flow = PartBaselines.findFlow(directory.readManifest());
-        return spec instanceof TargetSpec.MeshText mesh
-                        && mesh.flow() == null
-                        && flow != null
-                        && mesh.parseDocument().flows().size() > 1
-                ? new TargetSpec.MeshText(mesh.sourceName(), mesh.text(), flow.name(), mesh.serviceDelayMs())
-                : spec;
+        if (!(spec instanceof TargetSpec.MeshText mesh)) {
+            return spec;
+        }
+        String flow = mesh.flow() == null && mesh.parseDocument().flows().size() > 1
+                ? StoredPartKeys.readKey(directory).flow()
+                : mesh.flow();
+        Integer serviceDelayMs = Optional.ofNullable(mesh.serviceDelayMs())
+                .or(() -> StoredPartKeys.findMesh(directory.readManifest()).map(TargetSpec.MeshText::serviceDelayMs))
+                .orElse(null);
+        return new TargetSpec.MeshText(mesh.sourceName(), mesh.text(), flow, serviceDelayMs);
     }
 
     private void checkVersion(CampaignDirectory directory, Judgement judgement) {

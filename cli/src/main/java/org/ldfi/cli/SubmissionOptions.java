@@ -14,13 +14,12 @@ import org.ldfi.campaign.proto.PinnedTarget;
 import org.ldfi.cli.report.PartBaselines;
 import org.ldfi.cluster.node.CommandAdvertiser;
 import org.ldfi.mesh.Mesh;
-import org.ldfi.mesh.PartSelection;
 import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Request;
 import org.ldfi.model.TargetException;
-import org.ldfi.report.compare.WarmStart;
-import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.PartKey;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
@@ -56,30 +55,26 @@ final class SubmissionOptions {
 
     private RunDeadline deadline = RunDeadline.startClock(0);
 
-    /**
-     * A definition with a random submission key.
-     *
-     * @param probe the fault-free run that was made to check the target, if any
-     */
-    record Submission(
-            CampaignDefinition definition, @Nullable CampaignSize probe) {}
-
-    /** Selects an earlier campaign's experiments that a campaign with {@code options} runs first. */
-    @FunctionalInterface
-    interface WarmStartReader {
-        SearchOptions readWarmStart(SearchOptions options);
-    }
+    /** @param probe the fault-free run that was made to check the target, if any */
+    record Submission(CampaignPlan plan, @Nullable CampaignSize probe) {}
 
     /** Returns the target of an embedded run. */
-    TargetSpec readLocalSpec() {
+    EmbeddedTarget openLocalTarget(PrintWriter err) {
         if (registeredName != null) {
             throw new InputException("--target " + registeredName + " names a registered target, and needs --cluster");
         }
-        return deadline.readInput(targetOptions::readSpec);
+        TargetSpec spec = deadline.readInput(targetOptions::readSpec);
+        if (spec instanceof TargetSpec.MeshText mesh && isDivided(mesh)) {
+            targetOptions.checkForParts();
+            return new EmbeddedTarget.Emulators(
+                    baselinePath -> createDividedPlan(mesh, this::getWorkerCount, baselinePath));
+        }
+        return new StartedTarget(
+                spec, deadline.readInput(() -> targetOptions.createFactory(spec)), this, deadline, err);
     }
 
-    TargetFactory createLocalFactory(TargetSpec spec) {
-        return deadline.readInput(() -> targetOptions.createFactory(spec));
+    private boolean isDivided(TargetSpec.MeshText mesh) {
+        return campaignOptions.selectParts(mesh).isDivided();
     }
 
     int getWorkerCount(TargetFactory factory) {
@@ -101,12 +96,11 @@ final class SubmissionOptions {
     }
 
     Submission createSubmission(
-            TargetSpec spec, TargetFactory factory, int workerCount, WarmStartReader warmStart, PrintWriter err) {
-
-        SearchOptions options = createOptions(spec, factory.getRequests(), workerCount, warmStart);
+            TargetSpec spec, TargetFactory factory, int workerCount, @Nullable Path baselinePath, PrintWriter err) {
+        SearchOptions options = createOptions(spec, factory.getRequests(), workerCount, baselinePath);
         factory.setSampledRequests(options.requests());
-        CampaignDefinition definition = attachPartKey(createDefinition(options, pinTarget(spec)), spec);
-        return new Submission(definition, probeTarget(spec, factory, options, err));
+        CampaignPlan plan = CampaignPlan.createUndivided(selectKey(spec), createDefinition(options, pinTarget(spec)));
+        return new Submission(plan, probeTarget(spec, factory, options, err));
     }
 
     private PinnedTarget.Builder pinTarget(TargetSpec spec) {
@@ -121,67 +115,62 @@ final class SubmissionOptions {
                 .setIsSelfContained(!spec.runsCommands());
     }
 
-    /** Returns what the options select in a mesh file, if that is the target. */
-    Optional<PartSelection> selectParts() {
-        return registeredName == null
-                ? deadline.readInput(targetOptions::findMesh).map(campaignOptions::selectParts)
-                : Optional.empty();
-    }
-
-    /** @param statusReader as for {@link #createClusterDefinition}, or null for an embedded campaign */
-    PartDefinitions createPartDefinitions(
-            PartSelection selection,
-            @Nullable Supplier<@Nullable ClusterStatus> statusReader,
-            @Nullable Path baselinePath) {
-        targetOptions.checkForParts();
-        ToIntFunction<TargetFactory> workerCounter = this::getWorkerCount;
-        if (statusReader != null) {
-            int slotCount = countSlots(statusReader.get());
-            workerCounter = factory -> slotCount;
-        }
+    private CampaignPlan createDividedPlan(
+            TargetSpec.MeshText mesh, ToIntFunction<TargetFactory> workerCounter, @Nullable Path baselinePath) {
         PartPlan plan = PartPlan.create(
-                targetOptions.findMesh().orElseThrow(), selection, campaignOptions, requestsOption, workerCounter);
-        PartBaselines baselines = new PartBaselines(
-                baselinePath,
-                plan.searches().stream().map(PartPlan.Search::part).toList());
-        return PartDefinitions.create(
+                mesh,
+                registeredName != null,
+                campaignOptions.selectParts(mesh),
+                campaignOptions,
+                requestsOption,
+                workerCounter);
+        PartBaselines baselines = new PartBaselines(baselinePath, true);
+        return CampaignPlan.createDivided(
                 plan,
                 search -> createDefinition(
                         addWarmStart(
                                 search.spec(),
                                 search.options(),
-                                cold -> baselines
-                                        .findBaseline(search.part())
-                                        .map(path -> WarmStart.addGuesses(CampaignDirectory.open(path), cold))
-                                        .orElse(cold)),
-                        pinTarget(search.spec())
-                                .setName(
-                                        plan.sourceName() + " (" + search.part().name() + ")")));
+                                baselines,
+                                search.part().toKey()),
+                        registeredName == null
+                                ? pinTarget(search.spec())
+                                        .setName(plan.sourceName() + " ("
+                                                + search.part().name() + ")")
+                                : PinnedTarget.newBuilder()
+                                        .setName(registeredName)
+                                        .setDigest(mesh.computeDigest())));
     }
 
-    /** @param statusReader gives null if the cluster is unavailable; the definition must then not be submitted */
-    CampaignDefinition createClusterDefinition(
+    /** @param statusReader gives null if the cluster is unavailable; the plan must then not be submitted */
+    CampaignPlan createClusterPlan(
             ClusterConnection cluster,
             Supplier<@Nullable ClusterStatus> statusReader,
-            WarmStartReader warmStart,
+            @Nullable Path baselinePath,
             PrintWriter err) {
         targetOptions.checkForCluster();
-        if (registeredName == null) {
-            TargetSpec spec = deadline.readInput(targetOptions::readSpec);
-            if (spec.runsCommands()) {
-                throw new InputException("a cluster runs no command that a campaign carries; register '"
-                        + spec.describeSource() + "' with 'ldfi cluster register-target', then use --target NAME");
-            }
-            try (TargetFactory factory = spec.createFactory()) {
-                return createSubmission(spec, factory, countSlots(statusReader.get()), warmStart, err)
-                        .definition();
-            }
-        }
-        if (targetOptions.findSpec() != null) {
+        if (registeredName != null && targetOptions.findSpec() != null) {
             throw new InputException("more than one target is given: --target " + registeredName + " and another");
         }
+        Optional<TargetSpec> spec = registeredName == null
+                ? Optional.of(deadline.readInput(targetOptions::readSpec))
+                : cluster.findRegisteredSpec(registeredName);
+        if (spec.orElse(null) instanceof TargetSpec.MeshText mesh && isDivided(mesh)) {
+            int slotCount = countSlots(statusReader.get());
+            return createDividedPlan(mesh, factory -> slotCount, baselinePath);
+        }
+        if (registeredName == null) {
+            TargetSpec carried = spec.orElseThrow();
+            if (carried.runsCommands()) {
+                throw new InputException("a cluster runs no command that a campaign carries; register '"
+                        + carried.describeSource() + "' with 'ldfi cluster register-target', then use --target NAME");
+            }
+            try (TargetFactory factory = carried.createFactory()) {
+                return createSubmission(carried, factory, countSlots(statusReader.get()), baselinePath, err)
+                        .plan();
+            }
+        }
         PinnedTarget.Builder target = PinnedTarget.newBuilder().setName(registeredName);
-        Optional<TargetSpec> spec = cluster.findRegisteredSpec(registeredName);
         ClusterStatus status = statusReader.get();
         // Only a command has the same requests and fault kinds whatever its registration says.
         if (spec.isEmpty() && status != null && !CommandAdvertiser.isAdvertised(status, registeredName)) {
@@ -192,18 +181,20 @@ final class SubmissionOptions {
         spec.ifPresent(registered -> target.setDigest(registered.computeDigest()));
         List<Request> requests = spec.map(SubmissionOptions::readListedRequests).orElse(List.of(Request.EMPTY));
 
-        return attachPartKey(
-                createDefinition(createOptions(spec.orElse(null), requests, countSlots(status), warmStart), target),
-                spec.orElse(null));
+        return CampaignPlan.createUndivided(
+                selectKey(spec.orElse(null)),
+                createDefinition(createOptions(spec.orElse(null), requests, countSlots(status), baselinePath), target));
     }
 
-    private CampaignDefinition attachPartKey(CampaignDefinition definition, @Nullable TargetSpec spec) {
+    /** Returns the key of an undivided campaign, which has exactly one given set. */
+    private PartKey selectKey(@Nullable TargetSpec spec) {
+        TargetSpec source = spec instanceof TargetSpec.PlainMesh plain ? plain.mesh() : spec;
         Mesh.Flow flow =
-                spec instanceof TargetSpec.MeshText mesh ? mesh.parseMesh().flow() : null;
-        return Manifests.attachPartKey(
-                definition,
+                source instanceof TargetSpec.MeshText mesh ? mesh.parseMesh().flow() : null;
+        return new PartKey(
                 flow == null ? null : flow.name(),
-                campaignOptions.selectScope(spec).name());
+                campaignOptions.selectScope(spec).name(),
+                campaignOptions.listGivenSets(spec).get(0).getIds());
     }
 
     /** Returns the number of tasks that the cluster is expected to run at once. */
@@ -222,13 +213,19 @@ final class SubmissionOptions {
     }
 
     private SearchOptions createOptions(
-            @Nullable TargetSpec spec, List<Request> targetRequests, int workerCount, WarmStartReader warmStart) {
+            @Nullable TargetSpec spec, List<Request> targetRequests, int workerCount, @Nullable Path baselinePath) {
         List<Request> requests = deadline.readInput(() -> requestsOption.readRequests(targetRequests));
-        return addWarmStart(spec, campaignOptions.toSearchOptions(spec, requests, workerCount), warmStart);
+        PartKey key = selectKey(spec);
+        return addWarmStart(
+                spec,
+                campaignOptions.toSearchOptions(spec, FaultSet.parse(key.given()), requests, workerCount),
+                deadline.readInput(() -> new PartBaselines(baselinePath, false)),
+                key);
     }
 
-    private SearchOptions addWarmStart(@Nullable TargetSpec spec, SearchOptions cold, WarmStartReader warmStart) {
-        SearchOptions warm = deadline.readInput(() -> warmStart.readWarmStart(cold));
+    private SearchOptions addWarmStart(
+            @Nullable TargetSpec spec, SearchOptions cold, PartBaselines baselines, PartKey key) {
+        SearchOptions warm = deadline.readInput(() -> baselines.addGuesses(key, cold));
         // Guesses for every size would use up a small budget before the smallest size is complete.
         long budget = campaignOptions.getMaxExperiments();
         boolean isAffordable =

@@ -1,18 +1,11 @@
 package org.ldfi.cli;
 
 import java.nio.file.Path;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.GroupSubmitter;
-import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.SubmitReply;
-import org.ldfi.cli.report.PartBaselines;
-import org.ldfi.mesh.PartSelection;
 import org.ldfi.model.InputException;
-import org.ldfi.report.compare.WarmStart;
-import org.ldfi.report.store.CampaignDirectory;
-import org.ldfi.report.store.PartsManifest;
-import org.ldfi.solver.SearchOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,10 +39,14 @@ final class SubmitCommand extends Subcommand {
             throw new InputException("--resume needs the --key of the campaign to continue");
         }
         try (ClusterConnection cluster = clusterOption.openConnection()) {
-            Optional<PartSelection> selection = submissionOptions.selectParts();
-            SubmitReply reply = selection.filter(PartSelection::isDivided).isPresent()
-                    ? submitParts(cluster, selection.orElseThrow())
-                    : submitCampaign(cluster, selection.orElse(null));
+            CampaignClient client = cluster.getClient();
+            CampaignPlan plan =
+                    submissionOptions.createClusterPlan(cluster, client::getClusterStatus, baselinePath, getErr());
+            if (submissionKey != null) {
+                plan = attachKey(plan, submissionKey, cluster);
+            }
+            SubmitReply reply =
+                    new GroupSubmitter(client, plan.toGroupDefinition(), resumes).submitAllParts(plan.definitions());
             if (!reply.getCreated() && submissionKey != null) {
                 getErr().println("The key already names this campaign.");
             }
@@ -58,35 +55,16 @@ final class SubmitCommand extends Subcommand {
         }
     }
 
-    private SubmitReply submitParts(ClusterConnection cluster, PartSelection selection) {
-        PartDefinitions definitions =
-                submissionOptions.createPartDefinitions(selection, cluster.getClient()::getClusterStatus, baselinePath);
-        PartsManifest manifest = submissionKey == null
-                ? definitions.manifest()
-                : definitions.manifest().withSubmissionKey(submissionKey);
-        return new GroupSubmitter(cluster.getClient(), GroupManifests.toDefinition(manifest), resumes)
-                .submitAllParts(definitions.definitions());
-    }
-
-    private SubmitReply submitCampaign(ClusterConnection cluster, @Nullable PartSelection selection) {
-        if (selection != null) {
-            baselinePath = PartBaselines.selectBaseline(baselinePath, selection, getErr());
-        }
-        CampaignDefinition definition = submissionOptions.createClusterDefinition(
-                cluster, cluster.getClient()::getClusterStatus, this::readWarmStart, getErr());
-        if (submissionKey != null) {
-            definition = definition.toBuilder().setSubmissionKey(submissionKey).build();
-        }
+    private CampaignPlan attachKey(CampaignPlan newPlan, String key, ClusterConnection cluster) {
+        CampaignPlan plan = newPlan.withSubmissionKey(key);
         // The key names a finished campaign, as it does without --resume.
-        if (resumes && !cluster.hasFinishedCampaign(definition.getSubmissionKey())) {
-            cluster.checkResumable(definition, "--key");
+        if (resumes && !cluster.hasFinishedCampaign(key)) {
+            cluster.checkResumable(plan.definitions().get(0), "--key");
         }
-        return resumes
-                ? cluster.getClient().submitOrResume(definition)
-                : cluster.getClient().submitCampaign(definition);
-    }
-
-    private SearchOptions readWarmStart(SearchOptions options) {
-        return baselinePath == null ? options : WarmStart.addGuesses(CampaignDirectory.open(baselinePath), options);
+        return cluster.getClient()
+                .findGroup(key)
+                .flatMap(GroupManifests::findManifest)
+                .map(stored -> plan.withManifest(plan.adoptManifest(stored)))
+                .orElse(plan);
     }
 }

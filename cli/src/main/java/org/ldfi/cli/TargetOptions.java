@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.mesh.LocalHostPool;
 import org.ldfi.mesh.MeshLimits;
@@ -100,13 +99,6 @@ public final class TargetOptions {
             throw new InputException(
                     "--mesh-processes does not apply to a cluster; start 'ldfi mesh host' processes and list them with 'ldfi mesh register-hosts'");
         }
-    }
-
-    /** Returns the mesh file, if that is the only target and the emulator reports structured evidence of it. */
-    Optional<TargetSpec.MeshText> findMesh() {
-        return meshFile != null && findSpec() instanceof TargetSpec.MeshText mesh
-                ? Optional.of(mesh)
-                : Optional.empty();
     }
 
     /** Refuses the options that cannot apply to a campaign with several parts. */

@@ -64,9 +64,13 @@ final class ValidateCommand extends Subcommand {
         try (TargetFactory factory = targetOptions.createFactory(spec)) {
             // No verdict follows, so the run need not wait for late work.
             factory.skipLateWork();
-            SearchOptions options = campaignOptions.toSearchOptions(
-                    spec, requestsOption.readRequests(factory.getRequests()), campaignOptions.getWorkerCount(factory));
             List<FaultSet> givenSets = campaignOptions.listGivenSets(spec);
+            // Only --list-points gets here with several given faults. It lists what a run without any reaches.
+            SearchOptions options = campaignOptions.toSearchOptions(
+                    spec,
+                    givenSets.size() > 1 ? FaultSet.EMPTY : givenSets.get(0),
+                    requestsOption.readRequests(factory.getRequests()),
+                    campaignOptions.getWorkerCount(factory));
             CampaignSize size = CampaignSize.measureSize(factory, options);
             if (size.evidence().nondeterminism() != null) {
                 throw new IncompleteException(
@@ -92,6 +96,7 @@ final class ValidateCommand extends Subcommand {
     private void printParts(TargetSpec.MeshText mesh) throws TargetException {
         PartPlan plan = PartPlan.create(
                 mesh,
+                false,
                 campaignOptions.selectParts(mesh),
                 campaignOptions,
                 requestsOption,

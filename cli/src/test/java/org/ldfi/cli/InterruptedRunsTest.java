@@ -58,7 +58,7 @@ class InterruptedRunsTest {
         CampaignDirectory directory = CampaignDirectory.open(output);
         try (CampaignDirectoryWriter writer = CampaignDirectoryWriter.open(output, directory.readManifest())) {
             writer.replaceResult(earlier);
-            writer.recordRun(UnfinishedRun.ResultLocation.EMBEDDED_LOG);
+            writer.recordRun(UnfinishedRun.of(UnfinishedRun.ResultLocation.EMBEDDED_LOG));
         }
 
         runLdfi("report", output).assertExitCode(ExitCode.FINDINGS);
@@ -155,7 +155,7 @@ class InterruptedRunsTest {
                 output, CampaignDirectory.open(output).readManifest())) {
             writer.attachDocument(
                     CampaignDirectory.ACCEPTANCES_FILE, VersionedJson.readDocument(acceptances, JsonNode.class));
-            writer.recordRun(UnfinishedRun.ResultLocation.EMBEDDED_LOG);
+            writer.recordRun(UnfinishedRun.of(UnfinishedRun.ResultLocation.EMBEDDED_LOG));
         }
         Files.delete(acceptances);
 

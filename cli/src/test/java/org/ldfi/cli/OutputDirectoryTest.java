@@ -2,6 +2,7 @@ package org.ldfi.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.ldfi.campaign.proto.StopReason.STOP_REASON_CLUSTER_UNAVAILABLE;
 import static org.ldfi.cli.CommandResult.runLdfi;
 import static org.ldfi.cli.Examples.EXAMPLE;
 
@@ -16,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.campaign.CampaignClient;
-import org.ldfi.campaign.UnavailableException;
 import org.ldfi.cluster.embedded.EmbeddedCluster;
 import org.ldfi.files.SyncedFiles;
 import org.ldfi.report.store.CampaignDirectory;
@@ -139,9 +139,9 @@ class OutputDirectoryTest {
                         target -> () -> DirectoryTarget.open(CampaignDirectory.open(finished)));
                 CampaignDirectoryWriter writer = openWriter()) {
             CampaignClient client = new CampaignClient(cluster.getClient());
-            OutageResult outage = new OutageResult(client.getDefinition(1), finished, writer);
+            OutageResult outage = new OutageResult(client.getDefinition(1), writer);
             outage.recordStatus(client.getStatus(1));
-            outage.writeResult(new UnavailableException("no leader"));
+            outage.writeResult(STOP_REASON_CLUSTER_UNAVAILABLE, "no leader");
         }
 
         CampaignResult result = CampaignDirectory.open(output).readResult();

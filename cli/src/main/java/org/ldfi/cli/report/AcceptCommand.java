@@ -15,7 +15,6 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.ExitCode;
-import org.ldfi.cli.InterruptedRuns;
 import org.ldfi.cli.Subcommand;
 import org.ldfi.model.InputException;
 import org.ldfi.report.PinnedAcceptances;
@@ -70,8 +69,7 @@ public final class AcceptCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        PartFinder.listDirectories(path, id)
-                .forEach(partPath -> acceptFindings(InterruptedRuns.openDirectory(partPath, getErr())));
+        StoredParts.open(path, getErr()).listPartsWithId(id).forEach(this::acceptFindings);
         return ExitCode.OK;
     }
 

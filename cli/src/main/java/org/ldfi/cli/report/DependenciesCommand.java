@@ -10,7 +10,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.StringUtils;
 import org.ldfi.cli.ExitCode;
-import org.ldfi.cli.InterruptedRuns;
 import org.ldfi.cli.Subcommand;
 import org.ldfi.report.dependency.DependencyText;
 import org.ldfi.report.dependency.FlowDependencies;
@@ -40,9 +39,7 @@ public final class DependenciesCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        List<CampaignDirectory> directories = PartsDirectory.find(path).isPresent()
-                ? PartsDirectory.listCampaigns(path)
-                : List.of(InterruptedRuns.openDirectory(path, getErr()));
+        List<CampaignDirectory> directories = StoredParts.open(path, getErr()).parts();
         DirectoryDependencies source = DirectoryDependencies.createMeasuring(getErr(), usesAllRequests);
         List<FlowDependencies> flows = directories.stream()
                 .map(directory -> source.computeDependencies(directory, TargetModels.readSpec(directory)))

@@ -1,116 +1,114 @@
 package org.ldfi.cli.report;
 
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.ldfi.mesh.CampaignPart;
-import org.ldfi.mesh.Mesh;
-import org.ldfi.mesh.PartSelection;
 import org.ldfi.report.compare.Comparison;
+import org.ldfi.report.compare.WarmStart;
+import org.ldfi.report.parts.PartsResultBuilder;
 import org.ldfi.report.store.CampaignDirectory;
-import org.ldfi.report.store.CampaignManifest;
+import org.ldfi.report.store.PartKey;
 import org.ldfi.report.store.PartsDirectory;
-import org.ldfi.report.store.PartsManifest.Part;
-import org.ldfi.targets.TargetSpec;
+import org.ldfi.solver.SearchOptions;
 
-/** Pairs the parts of a campaign with those of its baseline. Either may be a campaign without parts. */
+/**
+ * Pairs the parts of a campaign with those of its baseline. Either may be undivided. A part of the baseline that never started has no
+ * result, and only passes on the open findings and the pins that it has inherited.
+ */
 public final class PartBaselines {
-    private record Candidate(Part part, Path path) {}
+    private record Candidate(PartKey key, Path path) {}
 
     private final List<Candidate> candidates = new ArrayList<>();
+    private final boolean areBothUndivided;
 
-    /** @param baselinePath null for no baseline */
-    public PartBaselines(@Nullable Path baselinePath, List<Part> parts) {
+    /**
+     * @param baselinePath null for no baseline
+     * @param isDivided whether the later campaign is
+     * @throws org.ldfi.model.InputException if the baseline has no result, so that its log may have further findings
+     */
+    public PartBaselines(@Nullable Path baselinePath, boolean isDivided) {
+        Optional<PartsDirectory> divided = Optional.ofNullable(baselinePath).flatMap(PartsDirectory::find);
+        areBothUndivided = !isDivided && divided.isEmpty();
         if (baselinePath == null) {
             return;
         }
-        PartsDirectory.find(baselinePath)
-                .ifPresentOrElse(
-                        baseline -> baseline.manifest()
-                                .parts()
-                                .forEach(part -> baseline.findResult(part)
-                                        .ifPresent(
-                                                directory -> candidates.add(new Candidate(part, directory.getPath())))),
-                        () -> {
-                            Part earlier = describeCampaign(
-                                    CampaignDirectory.open(baselinePath).readManifest());
-                            candidates.add(new Candidate(
-                                    parts.stream()
-                                            .filter(part -> hasSameRuns(part, earlier))
-                                            .reduce((first, last) -> last)
-                                            .orElse(earlier),
-                                    baselinePath));
-                        });
+        divided.ifPresentOrElse(
+                baseline -> baseline.manifest()
+                        .parts()
+                        .forEach(part -> candidates.add(new Candidate(part.toKey(), baseline.resolvePart(part)))),
+                () -> candidates.add(
+                        new Candidate(StoredPartKeys.readKey(CampaignDirectory.open(baselinePath)), baselinePath)));
+        if (!CampaignDirectory.ofPart(baselinePath).hasResult()) {
+            throw CampaignDirectory.createNoResultError(baselinePath);
+        }
+    }
+
+    /** Returns the directories of all parts of the baseline. */
+    List<CampaignDirectory> listDirectories() {
+        return candidates.stream()
+                .map(candidate -> CampaignDirectory.ofPart(candidate.path()))
+                .toList();
     }
 
     /**
-     * Returns the baseline of a campaign that {@code selection} does not divide: {@code baselinePath} itself unless that has parts, and
-     * null if none of them matches.
+     * Returns the part with an equal key. Without one, a scope without a name matches every scope, since it may share faults with each.
+     * Of several such matches, the last has the largest fault sets.
      */
-    public static @Nullable Path selectBaseline(@Nullable Path baselinePath, PartSelection selection, PrintWriter err) {
-        if (baselinePath == null || PartsDirectory.find(baselinePath).isEmpty()) {
-            return baselinePath;
-        }
-        CampaignPart selected = selection.listParts().get(0);
-        Part part = new Part(
-                "campaign",
-                selected.getFlowName(),
-                null,
-                selected.scopeName(),
-                selected.filter().given());
-        Optional<Path> path = new PartBaselines(baselinePath, List.of(part)).findBaseline(part);
-        err.println(path.map(match -> "The baseline is " + match)
-                        .orElse("No part of " + baselinePath + " has this flow and scope, so there is no baseline")
-                + ".");
-        return path.orElse(null);
-    }
-
-    /** Returns the named flow of the mesh that {@code manifest} pins, if it has one. */
-    public static Mesh.@Nullable Flow findFlow(CampaignManifest manifest) {
-        return !manifest.targetSpec().isEmpty()
-                        && TargetSpec.fromJson(manifest.targetSpec()) instanceof TargetSpec.MeshText mesh
-                ? mesh.parseMesh().flow()
-                : null;
-    }
-
-    private static Part describeCampaign(CampaignManifest manifest) {
-        Mesh.Flow flow = findFlow(manifest);
-        return new Part(
-                "baseline",
-                flow == null ? null : flow.name(),
-                null,
-                "",
-                manifest.options().filter().given());
-    }
-
-    private static boolean hasSameRuns(Part first, Part second) {
-        return Objects.equals(first.flow(), second.flow()) && first.given().equals(second.given());
-    }
-
-    /** For a scope that the command line defines, the last part matches, which has the largest fault sets. */
-    public Optional<Path> findBaseline(Part part) {
+    Optional<Path> findBaseline(PartKey key) {
         return candidates.stream()
-                .filter(candidate -> hasSameRuns(candidate.part(), part))
-                .filter(candidate -> part.scope().isEmpty()
-                        || part.scope().equals(candidate.part().scope()))
-                .reduce((first, last) -> last)
+                .filter(candidate -> candidate.key().equals(key))
+                .findFirst()
+                .or(() -> candidates.stream()
+                        .filter(candidate -> isComparable(candidate.key(), key))
+                        .reduce((first, last) -> last))
                 .map(Candidate::path);
     }
 
-    /** Returns the directories of the baseline that have open findings, and that none of {@code parts} is compared with. */
-    public List<Path> listUnpairedDirectories(List<Part> parts) {
-        List<Path> pairedPaths =
-                parts.stream().flatMap(part -> findBaseline(part).stream()).toList();
-        return candidates.stream()
+    /** An undivided campaign may change its scope and its given fault: the comparison keeps the findings that it cannot inject. */
+    private boolean isComparable(PartKey earlier, PartKey later) {
+        if (areBothUndivided) {
+            return earlier.flow() == null || later.flow() == null || Objects.equals(earlier.flow(), later.flow());
+        }
+        return earlier.hasSameRuns(later)
+                && (earlier.scope().isEmpty() || later.scope().isEmpty());
+    }
+
+    /** Returns {@code options} with the guesses of the baseline of {@code key}, which the part runs first. */
+    public SearchOptions addGuesses(PartKey key, SearchOptions options) {
+        return findBaseline(key)
+                .flatMap(CampaignDirectory::findResult)
+                .map(baseline -> WarmStart.addGuesses(baseline, options))
+                .orElse(options);
+    }
+
+    /** Returns a warning if a part of the baseline has open findings, and is paired with none of {@code keys}. */
+    public Optional<String> describeUnpairedParts(List<PartKey> keys) {
+        Set<Path> pairedPaths =
+                keys.stream().flatMap(key -> findBaseline(key).stream()).collect(Collectors.toSet());
+        List<String> paths = candidates.stream()
                 .map(Candidate::path)
                 .filter(path -> !pairedPaths.contains(path))
-                .filter(path -> !Comparison.createPending(CampaignDirectory.open(path))
-                        .changes()
-                        .isEmpty())
+                .filter(path -> readOpenFindings(path)
+                        .filter(pending -> !pending.changes().isEmpty())
+                        .isPresent())
+                .map(Path::toString)
                 .toList();
+        return paths.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        "The baseline has open findings in " + PartsResultBuilder.formatNames(paths)
+                                + ", which no part of this campaign has tested or inherited: the flow, scope or given fault differs.");
+    }
+
+    /** Returns the pending comparison with the part in {@code path}, unless that has neither a result nor a baseline of its own. */
+    static Optional<Comparison> readOpenFindings(Path path) {
+        return CampaignDirectory.findResult(path)
+                .map(Comparison::createPending)
+                .or(() -> Comparison.readPending(CampaignDirectory.ofPart(path)));
     }
 }

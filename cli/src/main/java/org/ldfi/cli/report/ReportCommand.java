@@ -1,17 +1,12 @@
 package org.ldfi.cli.report;
 
 import java.nio.file.Path;
-import java.util.Optional;
-import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.CampaignOutput;
 import org.ldfi.cli.InterruptedRuns;
-import org.ldfi.cli.PartsOutput;
-import org.ldfi.cli.ResultSummary;
 import org.ldfi.cli.Subcommand;
 import org.ldfi.cli.TargetOptions;
 import org.ldfi.model.InputException;
-import org.ldfi.report.Report;
 import org.ldfi.report.store.CampaignDirectory;
-import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.targets.TargetSpec;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,30 +43,26 @@ public final class ReportCommand extends Subcommand {
         if (measuresDependencies) {
             reportOptions.removeDependencyLimit();
         }
-        Optional<PartsDirectory> parts = PartsDirectory.find(path);
-        if (parts.isPresent() && targetOptions.findSpec() == null) {
-            return PartsOutput.rewriteReports(parts.get(), reportOptions, getOut());
+        TargetSpec spec = targetOptions.findSpec();
+        InterruptedRuns.recoverResults(InterruptedRuns.resolveCampaign(path), getErr());
+        if (spec != null) {
+            checkTarget(spec);
         }
-        CampaignDirectory directory = InterruptedRuns.openDirectory(path, getErr());
-        return directory.runLocked(() -> rewriteReports(directory));
+        try (CampaignOutput output = CampaignOutput.open(path, reportOptions)) {
+            if (spec != null) {
+                output.getOptions(0).attachTarget(spec);
+            }
+            return output.rewriteReports(getOut());
+        }
     }
 
-    private int rewriteReports(CampaignDirectory directory) {
-        reportOptions.validateInputs(path);
-        TargetSpec spec = targetOptions.findSpec();
-        String pinnedSpec = directory.readManifest().targetSpec();
-        if (spec != null
-                && !pinnedSpec.isEmpty()
+    private void checkTarget(TargetSpec spec) {
+        String pinnedSpec = CampaignDirectory.open(path).readManifest().targetSpec();
+        if (!pinnedSpec.isEmpty()
                 && !(spec.runsCommands() && spec.getClass().isInstance(TargetSpec.fromJson(pinnedSpec)))) {
             throw new InputException(
                     path
                             + ": the directory pins its own target, so this command takes no mesh and no target of another kind");
         }
-        Report report = spec == null
-                ? reportOptions.rewriteReports(directory)
-                : DirectoryTraces.useSource(directory, spec, source -> reportOptions.rewriteReports(directory, source));
-        ResultSummary.printVerdict(report, path, getOut());
-        ReportOptions.printStatuses(report, getOut());
-        return ExitCode.ofReport(report);
     }
 }

@@ -24,7 +24,6 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.cli.LocalRerunner;
-import org.ldfi.mesh.PartSelection;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Target;
 import org.ldfi.report.PinnedAcceptances;
@@ -36,7 +35,6 @@ import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.compare.Pin;
 import org.ldfi.report.compare.Rerunner;
 import org.ldfi.report.compare.StoredAcceptances;
-import org.ldfi.report.compare.WarmStart;
 import org.ldfi.report.dependency.FlowDependencies;
 import org.ldfi.report.format.FindingText;
 import org.ldfi.report.format.HtmlReport;
@@ -46,15 +44,14 @@ import org.ldfi.report.problem.Problem;
 import org.ldfi.report.problem.ProblemFile;
 import org.ldfi.report.store.AtomicFiles;
 import org.ldfi.report.store.CampaignDirectory;
-import org.ldfi.report.store.CampaignDirectoryWriter;
-import org.ldfi.report.store.PartsDirectory;
+import org.ldfi.report.store.PartKey;
 import org.ldfi.report.store.StopReason;
 import org.ldfi.report.trace.TargetModel;
 import org.ldfi.report.trace.TraceRecorder;
 import org.ldfi.report.trace.TraceSource;
-import org.ldfi.solver.SearchOptions;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
+import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -87,8 +84,17 @@ public final class ReportOptions {
     private @Nullable Map<String, Pin> pinsOfAllParts;
     private @Nullable Comparison pendingComparison;
     private @Nullable TargetFactory attachedFactory;
-    private @Nullable TargetSpec attachedMesh;
+    /** The only target that the reports may start. The one that the directory pins may come from anyone. */
+    private @Nullable TargetSpec attachedTarget;
+
     private DirectoryDependencies dependencySource = DirectoryDependencies.createLimited();
+
+    /** Returns the options of a command that has none, and prints its progress on {@code err}. */
+    public static ReportOptions createDefault(PrintWriter err) {
+        ReportOptions options = new ReportOptions();
+        options.command = new CommandLine(CommandSpec.create()).setErr(err).getCommandSpec();
+        return options;
+    }
 
     /** Lets the reports measure the dependencies of a mesh, however long that takes. */
     void removeDependencyLimit() {
@@ -100,24 +106,21 @@ public final class ReportOptions {
         return baselinePath;
     }
 
-    /** Replaces a baseline with several parts by the one that matches the undivided campaign of {@code selection}. */
-    public void selectBaselinePart(PartSelection selection) {
-        baselinePath = PartBaselines.selectBaseline(
-                baselinePath, selection, command.commandLine().getErr());
+    public boolean hasInputs() {
+        return acceptedFile != null || baselinePath != null || !baselinePins.isEmpty();
     }
 
-    /** Returns the options for one part of a campaign, whose own baseline is {@code partBaselinePath}. */
-    public ReportOptions createPartOptions(@Nullable Path partBaselinePath) {
+    /** Returns the options for the part with {@code key}, whose baseline is one of the parts of {@code baselines}. */
+    public ReportOptions createPartOptions(PartBaselines baselines, PartKey key) {
         if (pinsOfAllParts == null) {
             // An id that another part has pinned must not be pinned anew to whatever this part finds.
             pinsOfAllParts = new TreeMap<>();
-            for (CampaignDirectory part :
-                    baselinePath == null ? List.<CampaignDirectory>of() : PartsDirectory.listCampaigns(baselinePath)) {
+            for (CampaignDirectory part : baselines.listDirectories()) {
                 StoredAcceptances.readWithPins(part).pins().forEach(pinsOfAllParts::putIfAbsent);
             }
         }
         ReportOptions options = new ReportOptions();
-        options.baselinePath = partBaselinePath;
+        options.baselinePath = baselines.findBaseline(key).orElse(null);
         options.acceptedFile = acceptedFile;
         options.ciVariable = baselinePath == null ? ciVariable : null;
         options.command = command;
@@ -130,14 +133,14 @@ public final class ReportOptions {
     public void validateInputs(Path outputPath) {
         givenAcceptances = acceptedFile == null ? List.of() : AcceptedFindingsFile.read(acceptedFile);
         if (baselinePath != null) {
-            pendingComparison = Comparison.createPending(CampaignDirectory.open(baselinePath));
+            pendingComparison = PartBaselines.readOpenFindings(baselinePath).orElse(null);
             checkBaselineDiffers(outputPath);
         }
         lockedPins = acceptedFile == null
                 ? Map.of()
                 : LockFile.read(acceptedFile, givenAcceptances).pins();
         if (baselinePath != null) {
-            readBaselinePins(CampaignDirectory.open(baselinePath));
+            readBaselinePins(CampaignDirectory.ofPart(baselinePath));
         } else if (ciVariable != null && !Set.of("", "0", "false").contains(ciVariable.toLowerCase(Locale.ROOT))) {
             checkPinsExist(outputPath);
         }
@@ -145,7 +148,7 @@ public final class ReportOptions {
 
     private void readBaselinePins(CampaignDirectory baseline) {
         baselinePins.putAll(StoredAcceptances.readWithPins(baseline).pins());
-        if (!listUnpinnedIds(baselinePins).isEmpty()) {
+        if (baseline.hasResult() && !listUnpinnedIds(baselinePins).isEmpty()) {
             PinnedAcceptances.createPins(baseline, givenAcceptances, DirectoryTraces.listModelCalls(baseline))
                     .forEach(baselinePins::putIfAbsent);
         }
@@ -154,8 +157,8 @@ public final class ReportOptions {
     /** A CI job without a baseline keeps no state, so a pin at first use would accept whatever each run finds. */
     private void checkPinsExist(Path outputPath) {
         List<String> ids = listUnpinnedIds(
-                !givenAcceptances.isEmpty() && CampaignDirectory.holdsCampaign(outputPath)
-                        ? StoredAcceptances.readWithPins(CampaignDirectory.open(outputPath))
+                !givenAcceptances.isEmpty()
+                        ? StoredAcceptances.readWithPins(CampaignDirectory.ofPart(outputPath))
                                 .pins()
                         : Map.of());
         if (!ids.isEmpty()) {
@@ -192,23 +195,23 @@ public final class ReportOptions {
 
     private static boolean isSameDirectory(Path existingPath, Path otherPath) {
         try {
-            return Files.exists(otherPath) && Files.isSameFile(existingPath, otherPath);
+            return Files.exists(existingPath) && Files.exists(otherPath) && Files.isSameFile(existingPath, otherPath);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** Stores both inputs with the result, so that a command that ends before its reports still carries the open findings. */
-    public void attachInputs(CampaignDirectoryWriter writer) {
-        writer.attachDocument(CampaignDirectory.ACCEPTANCES_FILE, attachPins(givenAcceptances, writer.getDirectory()));
+    /**
+     * Returns both inputs as files of {@code directory}, by name. They are stored before the part starts and with its result, so that a
+     * command that ends before its reports still carries the open findings.
+     */
+    public Map<String, Object> createDocuments(CampaignDirectory directory) {
+        Map<String, Object> documents = new TreeMap<>();
+        documents.put(CampaignDirectory.ACCEPTANCES_FILE, attachPins(givenAcceptances, directory));
         Optional.ofNullable(pendingComparison)
-                .or(() -> Comparison.readPending(writer.getDirectory()))
-                .ifPresent(pending -> writer.attachDocument(Comparison.FILE_NAME, pending));
-    }
-
-    /** Returns {@code options} with the baseline's guesses, which the campaign runs first. */
-    public SearchOptions readWarmStart(SearchOptions options) {
-        return baselinePath == null ? options : WarmStart.addGuesses(CampaignDirectory.open(baselinePath), options);
+                .or(() -> Comparison.readPending(directory))
+                .ifPresent(pending -> documents.put(Comparison.FILE_NAME, pending));
+        return documents;
     }
 
     /**
@@ -236,9 +239,9 @@ public final class ReportOptions {
         return builder.build();
     }
 
-    /** Lets the reports use a mesh that this process has parsed already, in place of the directory's copy. */
-    public void attachMesh(TargetSpec mesh) {
-        attachedMesh = mesh;
+    /** Lets the reports use {@code spec}, which the user or the cluster's operator has named, in place of the directory's copy. */
+    public void attachTarget(TargetSpec spec) {
+        attachedTarget = spec;
     }
 
     /**
@@ -253,26 +256,23 @@ public final class ReportOptions {
         boolean mayRunCommands = directory.readResult().stopReason() == StopReason.COMPLETE;
         Function<TraceSource, Report> writer = source -> writeReports(
                 directory, source.withTimeLimit(remainingMs).withRecorder(recorder), rerunnerAdapter, givenAcceptances);
-        if (attachedMesh != null) {
-            return DirectoryTraces.useSource(directory, attachedMesh, writer);
-        }
         return attachedFactory != null && mayRunCommands
                 ? writer.apply(DirectoryTraces.createSource(directory, attachedFactory, false))
-                : DirectoryTraces.useSource(directory, mayRunCommands, writer);
-    }
-
-    /** As the other {@code rewriteReports}, for the target that {@code directory} pins. It runs no command. */
-    public Report rewriteReports(CampaignDirectory directory) {
-        return DirectoryTraces.useSource(directory, false, source -> rewriteReports(directory, source));
+                : useSource(directory, mayRunCommands, writer);
     }
 
     /** Writes the reports again. Without {@code --accepted}, the accepted findings of the last reports still apply. */
-    Report rewriteReports(CampaignDirectory directory, TraceSource source) {
-        return writeReports(
-                directory,
-                source,
-                UnaryOperator.identity(),
-                acceptedFile == null ? StoredAcceptances.read(directory) : givenAcceptances);
+    public Report rewriteReports(CampaignDirectory directory) {
+        List<Acceptance> acceptances = acceptedFile == null ? StoredAcceptances.read(directory) : givenAcceptances;
+        return useSource(
+                directory, true, source -> writeReports(directory, source, UnaryOperator.identity(), acceptances));
+    }
+
+    private Report useSource(
+            CampaignDirectory directory, boolean mayRunCommands, Function<TraceSource, Report> writer) {
+        return attachedTarget != null && (mayRunCommands || !attachedTarget.runsCommands())
+                ? DirectoryTraces.useSource(directory, attachedTarget, writer)
+                : DirectoryTraces.useSource(directory, false, writer);
     }
 
     private Report writeReports(
@@ -282,7 +282,13 @@ public final class ReportOptions {
             List<Acceptance> acceptances) {
         StoredAcceptances stored = attachPins(acceptances, directory);
         stored.write(directory);
-        CampaignDirectory baseline = baselinePath == null ? null : CampaignDirectory.open(baselinePath);
+        CampaignDirectory baseline = Optional.ofNullable(baselinePath)
+                .flatMap(CampaignDirectory::findResult)
+                .orElse(null);
+        if (baseline == null && pendingComparison != null) {
+            // The baseline's part never started, and has only passed on its open findings.
+            pendingComparison.write(directory);
+        }
         Rerunner rerunner = rerunnerAdapter.apply(new LocalRerunner(
                 directory, source, remainingMs, command.commandLine().getErr()));
         Comparison comparison = baseline == null
@@ -291,7 +297,9 @@ public final class ReportOptions {
         if (comparison != null) {
             comparison.write(directory);
         }
-        Optional<TargetSpec> spec = Optional.ofNullable(attachedMesh).or(() -> TargetModels.readSpec(directory));
+        Optional<TargetSpec> spec = Optional.ofNullable(attachedTarget)
+                .filter(target -> !target.runsCommands())
+                .or(() -> TargetModels.readSpec(directory));
 
         CompletableFuture<Void> measuring =
                 CompletableFuture.runAsync(() -> dependencySource.findMeasurement(directory, spec));

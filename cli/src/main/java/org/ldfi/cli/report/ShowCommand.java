@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.ExitCode;
-import org.ldfi.cli.InterruptedRuns;
 import org.ldfi.cli.PartsSummary;
 import org.ldfi.cli.ResultSummary;
 import org.ldfi.cli.Subcommand;
@@ -60,36 +59,40 @@ public final class ShowCommand extends Subcommand {
         if (owner != null && id != null) {
             throw new InputException("--owner lists problems, so it takes no ID; got '" + id + "'");
         }
-        Optional<PartsDirectory> parts = PartsDirectory.find(path);
+        StoredParts campaign = StoredParts.open(path, getErr());
+        Optional<PartsDirectory> divided = campaign.findPartsDirectory();
         if (id != null) {
-            path = PartFinder.listDirectories(path, id).get(0);
-        } else if (parts.isPresent() && owner != null) {
+            printItem(campaign.listPartsWithId(id), id);
+        } else if (owner != null) {
             OwnerPrinter.printOwner(
-                    PartsDirectory.listCampaigns(path),
+                    campaign.parts(),
                     owner,
-                    PartsResult.read(parts.get()).summary(),
+                    divided.map(whole -> PartsResult.read(whole).summary())
+                            .orElseGet(() -> describeVerdict(campaign.parts().get(0))),
                     getOut());
-            return ExitCode.OK;
-        } else if (parts.isPresent()) {
-            PartsSummary.printResult(parts.get(), PartsResult.read(parts.get()), Integer.MAX_VALUE, getOut());
-            return ExitCode.OK;
-        }
-        CampaignDirectory directory = InterruptedRuns.openDirectory(path, getErr());
-        CampaignResult result = directory.readResult();
-        if (owner != null) {
-            OwnerPrinter.printOwner(List.of(directory), owner, describeVerdict(directory), getOut());
-        } else if (id == null) {
+        } else if (divided.isPresent()) {
+            PartsSummary.printResult(divided.get(), PartsResult.read(divided.get()), Integer.MAX_VALUE, getOut());
+        } else {
+            CampaignDirectory directory = campaign.parts().get(0);
+            CampaignResult result = directory.readResult();
             for (Problem problem : readProblemFile(directory).problems()) {
                 ResultSummary.printProblem(problem, result, getOut());
                 getOut().println();
             }
             getOut().println(describeVerdict(directory));
-        } else if (id.startsWith(Problem.ID_PREFIX)) {
-            printProblem(selectProblem(readProblemFile(directory).problems(), id), result);
-        } else {
-            printFinding(directory, Comparison.readFinding(directory, id), result);
         }
         return ExitCode.OK;
+    }
+
+    private void printItem(List<CampaignDirectory> parts, String idPrefix) {
+        CampaignDirectory directory = parts.get(0);
+        path = directory.getPath();
+        CampaignResult result = directory.readResult();
+        if (idPrefix.startsWith(Problem.ID_PREFIX)) {
+            printProblem(selectProblem(readProblemFile(directory).problems(), idPrefix), result);
+        } else {
+            printFinding(directory, Comparison.readFinding(directory, idPrefix), result);
+        }
     }
 
     private static String describeVerdict(CampaignDirectory directory) {

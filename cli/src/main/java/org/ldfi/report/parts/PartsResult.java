@@ -5,8 +5,8 @@ import java.nio.file.Files;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultSet;
-import org.ldfi.model.InputException;
 import org.ldfi.model.ScopeLimit;
+import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.OptionalKey;
 import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.report.store.PartsManifest;
@@ -75,9 +75,7 @@ public record PartsResult(
 
     public static PartsResult read(PartsDirectory directory) {
         if (!Files.exists(directory.getResultFile())) {
-            throw new InputException(
-                    directory.path()
-                            + ": the campaign has no result.json yet; repeat its 'ldfi run' command to resume it, or run 'ldfi report' for the results so far");
+            throw CampaignDirectory.createNoResultError(directory.path());
         }
         return VersionedJson.readDocument(directory.getResultFile(), PartsResult.class);
     }

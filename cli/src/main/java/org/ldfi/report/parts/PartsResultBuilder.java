@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.ldfi.report.Report;
 import org.ldfi.report.compare.Acceptance;
 import org.ldfi.report.diagnosis.Diagnosis;
+import org.ldfi.report.format.FindingText;
 import org.ldfi.report.parts.PartsResult.PartOutcome;
 import org.ldfi.report.parts.PartsResult.SharedProblem;
 import org.ldfi.report.problem.Problem;
@@ -34,32 +35,39 @@ public final class PartsResultBuilder {
     /** @param findings those of all parts, starting with that of the example, which has {@code diagnosis} */
     private record MergedProblem(SharedProblem summary, List<FindingRecord> findings, Diagnosis diagnosis) {}
 
-    private final PartsManifest manifest;
-    private final Map<PartsManifest.Part, PartOutcome> outcomesByPart = new HashMap<>();
-    private final Map<PartsManifest.Part, List<MergedProblem>> problemsByPart = new HashMap<>();
-    private final Map<PartsManifest.Part, List<String>> warningsByPart = new HashMap<>();
-    private final Map<String, Integer> unusedCountsByAcceptanceId = new LinkedHashMap<>();
-    private final Set<String> warnings = new LinkedHashSet<>();
-    private long stillFailingCount;
-    private long missingRerunCount;
-    private boolean isVerdictWithheld;
-
-    public PartsResultBuilder(PartsManifest manifest) {
-        this.manifest = manifest;
+    private record PartSummary(
+            PartOutcome outcome,
+            List<MergedProblem> problems,
+            List<String> warnings,
+            List<String> unusedAcceptanceIds,
+            long stillFailingCount,
+            long missingRerunCount) {
+        static PartSummary ofMissingPart(PartsManifest.Part part) {
+            return new PartSummary(
+                    new PartOutcome(part, Verdict.INCOMPLETE, null, "INCOMPLETE: it has no result", 0, 0, ""),
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    0,
+                    0);
+        }
     }
 
-    /** Parts may be added in any order. The result follows that of the manifest. */
+    private final Map<PartsManifest.Part, PartSummary> summariesByPart = new HashMap<>();
+    private final Set<String> warnings = new LinkedHashSet<>();
+    private boolean isVerdictWithheld;
+
+    /** Parts may be added in any order, and again. The result follows the order of the manifest. */
     public void addPart(PartsManifest.Part part, Report report) {
-        outcomesByPart.put(
+        PartOutcome outcome = new PartOutcome(
                 part,
-                new PartOutcome(
-                        part,
-                        report.result().verdict(),
-                        report.result().stopReason(),
-                        report.describeVerdict(),
-                        report.result().findings().size(),
-                        report.result().experimentCount(),
-                        report.comparison() == null ? "" : report.comparison().describeCounts()));
+                report.result().verdict(),
+                report.result().stopReason(),
+                report.describeVerdict(),
+                report.result().findings().size(),
+                report.result().experimentCount(),
+                report.comparison() == null ? "" : report.comparison().describeCounts());
+        List<MergedProblem> problems = new ArrayList<>();
         Map<String, FindingRecord> findingsById =
                 report.result().findings().stream().collect(Collectors.toMap(FindingRecord::id, finding -> finding));
         for (Problem problem : report.problems()) {
@@ -80,17 +88,37 @@ public final class PartsResultBuilder {
                             entry.diagnosis().assumptions()));
             List<FindingRecord> findings =
                     problem.findingIds().stream().map(findingsById::get).toList();
-            problemsByPart
-                    .computeIfAbsent(part, absent -> new ArrayList<>())
-                    .add(new MergedProblem(summary, findings, entry.diagnosis()));
+            problems.add(new MergedProblem(summary, findings, entry.diagnosis()));
         }
-        warningsByPart.put(part, report.listWarnings());
-        report.unusedAcceptances().stream()
-                .map(Acceptance::id)
-                .distinct()
-                .forEach(id -> unusedCountsByAcceptanceId.merge(id, 1, Integer::sum));
-        stillFailingCount += report.countStillFailingFindings();
-        missingRerunCount += report.countMissingReruns();
+        summariesByPart.put(
+                part,
+                new PartSummary(
+                        outcome,
+                        problems,
+                        Stream.concat(report.listWarnings().stream(), streamFailureCauses(report))
+                                .distinct()
+                                .toList(),
+                        report.unusedAcceptances().stream()
+                                .map(Acceptance::id)
+                                .distinct()
+                                .toList(),
+                        report.countStillFailingFindings(),
+                        report.countMissingReruns()));
+    }
+
+    /** Returns why the part fails the build, as far as its problems do not show that. */
+    private static Stream<String> streamFailureCauses(Report report) {
+        return Stream.of(
+                        report.listItems().stream()
+                                .filter(item -> item.acceptance() != null && !item.accepted())
+                                .map(item -> item.finding().id() + "  " + FindingText.describeAcceptance(item)),
+                        report.passesWithAcceptances()
+                                ? Stream.<String>empty()
+                                : report.describeAcceptanceEffects().stream(),
+                        report.absentFindings().stream()
+                                .filter(absent -> !absent.replay().isEmpty())
+                                .map(absent -> "still fails: " + absent.replay()))
+                .flatMap(lines -> lines);
     }
 
     /** Flows can fail at different calls of one service, so the title and the change are derived from the findings of both. */
@@ -126,12 +154,12 @@ public final class PartsResultBuilder {
         warnings.add(reason);
     }
 
-    public PartsResult build() {
-        List<PartOutcome> outcomes = manifest.parts().stream()
-                .map(part -> outcomesByPart.getOrDefault(
-                        part,
-                        new PartOutcome(part, Verdict.INCOMPLETE, null, "INCOMPLETE: it has no result", 0, 0, "")))
+    public PartsResult build(PartsManifest manifest) {
+        List<PartSummary> summaries = manifest.parts().stream()
+                .map(part -> summariesByPart.getOrDefault(part, PartSummary.ofMissingPart(part)))
                 .toList();
+        List<PartOutcome> outcomes =
+                summaries.stream().map(PartSummary::outcome).toList();
         long incompleteCount = outcomes.stream()
                 .filter(outcome -> outcome.verdict() == Verdict.INCOMPLETE)
                 .count();
@@ -140,25 +168,33 @@ public final class PartsResultBuilder {
                 : Verdict.combineVerdicts(
                         outcomes.stream().map(PartOutcome::verdict).toList());
         Map<String, MergedProblem> problemsById = new LinkedHashMap<>();
-        manifest.parts().stream()
-                .flatMap(part -> problemsByPart.getOrDefault(part, List.of()).stream())
+        summaries.stream()
+                .flatMap(summary -> summary.problems().stream())
                 .forEach(problem ->
                         problemsById.merge(problem.summary().id(), problem, PartsResultBuilder::mergeProblems));
         return new PartsResult(
                 verdict,
-                describeVerdict(verdict, incompleteCount, problemsById),
+                describeVerdict(verdict, summaries, incompleteCount, problemsById),
                 manifest.targetSource(),
                 outcomes,
                 problemsById.values().stream()
                         .map(MergedProblem::summary)
                         .sorted(RANK_ORDER)
                         .toList(),
-                listWarnings(),
+                listWarnings(summaries),
                 manifest.limits());
     }
 
-    private String describeVerdict(Verdict verdict, long incompleteCount, Map<String, MergedProblem> problemsById) {
-        String parts = formatCount(manifest.parts().size(), "part");
+    private static String describeVerdict(
+            Verdict verdict,
+            List<PartSummary> summaries,
+            long incompleteCount,
+            Map<String, MergedProblem> problemsById) {
+        String parts = formatCount(summaries.size(), "part");
+        long stillFailingCount =
+                summaries.stream().mapToLong(PartSummary::stillFailingCount).sum();
+        long missingRerunCount =
+                summaries.stream().mapToLong(PartSummary::missingRerunCount).sum();
         long acceptedCount = problemsById.values().stream()
                 .filter(problem -> problem.summary().accepted())
                 .count();
@@ -182,22 +218,21 @@ public final class PartsResultBuilder {
                 + reruns;
     }
 
-    private List<String> listWarnings() {
+    private List<String> listWarnings(List<PartSummary> summaries) {
         List<String> lines = new ArrayList<>(warnings);
         Map<String, List<String>> partNamesByWarning = new LinkedHashMap<>();
-        for (PartsManifest.Part part : manifest.parts()) {
-            warningsByPart
-                    .getOrDefault(part, List.of())
+        for (PartSummary summary : summaries) {
+            summary.warnings().stream()
+                    .filter(warning -> !warnings.contains(warning))
                     .forEach(warning -> partNamesByWarning
                             .computeIfAbsent(warning, key -> new ArrayList<>())
-                            .add(part.name()));
+                            .add(summary.outcome().part().name()));
         }
         partNamesByWarning.forEach((warning, names) -> lines.add(formatNames(names) + ": " + warning));
-        unusedCountsByAcceptanceId.forEach((id, partCount) -> {
-            if (partCount == manifest.parts().size()) {
-                lines.add(id + " is accepted, but not among the findings.");
-            }
-        });
+        summaries.get(0).unusedAcceptanceIds().stream()
+                .filter(id -> summaries.stream()
+                        .allMatch(summary -> summary.unusedAcceptanceIds().contains(id)))
+                .forEach(id -> lines.add(id + " is accepted, but not among the findings."));
         return lines;
     }
 

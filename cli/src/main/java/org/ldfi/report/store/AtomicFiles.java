@@ -2,7 +2,9 @@ package org.ldfi.report.store;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.ldfi.files.SyncedFiles;
 
 /** Writes the files of an output directory. A failure, such as a full disk, is an {@link UncheckedIOException}. */
@@ -15,6 +17,18 @@ public final class AtomicFiles {
             SyncedFiles.writeFile(file, content);
         } catch (IOException e) {
             throw createWriteError(file, e);
+        }
+    }
+
+    /** Deletes those of the files {@code names} that exist, in that order. */
+    static void deleteFiles(Path directory, List<String> names) {
+        try {
+            for (String name : names) {
+                Files.deleteIfExists(directory.resolve(name));
+            }
+            SyncedFiles.syncFile(directory);
+        } catch (IOException e) {
+            throw createWriteError(directory, e);
         }
     }
 

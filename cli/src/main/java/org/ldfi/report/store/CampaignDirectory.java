@@ -77,6 +77,19 @@ public final class CampaignDirectory {
         return new CampaignDirectory(path);
     }
 
+    /** Returns the directory of a part that may not have started. It may then hold only what the part has inherited, or not exist. */
+    public static CampaignDirectory ofPart(Path path) {
+        return new CampaignDirectory(path);
+    }
+
+    /** Returns the directory of the part in {@code path} if it has a result. */
+    public static Optional<CampaignDirectory> findResult(Path path) {
+        return Optional.of(path)
+                .filter(CampaignDirectory::holdsCampaign)
+                .map(CampaignDirectory::open)
+                .filter(CampaignDirectory::hasResult);
+    }
+
     public static boolean holdsCampaign(Path path) {
         return Files.isRegularFile(path.resolve(MANIFEST_FILE));
     }
@@ -87,6 +100,10 @@ public final class CampaignDirectory {
 
     public boolean hasResult() {
         return Files.exists(path.resolve(RESULT_FILE));
+    }
+
+    public boolean isComplete() {
+        return hasResult() && readResult().stopReason() == StopReason.COMPLETE;
     }
 
     /** Returns the run that has begun and has not written its result, if there is one. */
@@ -211,8 +228,12 @@ public final class CampaignDirectory {
 
     private void checkHasResult() {
         if (!hasResult()) {
-            throw new InputException(
-                    path + ": the campaign has no " + RESULT_FILE + " yet; repeat its 'ldfi run' command to resume it");
+            throw createNoResultError(path);
         }
+    }
+
+    public static InputException createNoResultError(Path path) {
+        return new InputException(path + ": the campaign has no " + RESULT_FILE
+                + " yet; repeat its 'ldfi run' command to resume it, or run 'ldfi report' for the results so far");
     }
 }

@@ -35,6 +35,10 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
     private final CampaignManifest requestedManifest;
     private final Map<String, Object> attachedDocuments = new TreeMap<>();
     private CampaignManifest manifest;
+    /** Whether {@code campaign.json} has to be replaced together with the result, whose checksums cover it. */
+    private boolean isManifestOutdated;
+
+    private Runnable replacementListener = () -> {};
 
     private CampaignDirectoryWriter(
             Path path, DirectoryLock lock, CampaignManifest requestedManifest, CampaignManifest manifest) {
@@ -50,12 +54,21 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
      * @throws InputException if the directory holds another campaign or unrelated files, or another process writes it
      */
     public static CampaignDirectoryWriter open(Path path, CampaignManifest manifest) {
+        return open(path, manifest, false);
+    }
+
+    /** As {@link #open}, for a directory in {@code parts}, which may hold the documents of {@link #writeDocuments} already. */
+    public static CampaignDirectoryWriter openPart(Path path, CampaignManifest manifest) {
+        return open(path, manifest, true);
+    }
+
+    private static CampaignDirectoryWriter open(Path path, CampaignManifest manifest, boolean isPart) {
         try {
             // The first check keeps the lock file out of a directory that is refused; the second one is decisive.
-            readCompatibleManifest(path, manifest);
+            readCompatibleManifest(path, manifest, isPart);
             DirectoryLock lock = DirectoryLock.acquire(path);
             try {
-                Optional<CampaignManifest> stored = readCompatibleManifest(path, manifest);
+                Optional<CampaignManifest> stored = readCompatibleManifest(path, manifest, isPart);
                 if (stored.isEmpty()) {
                     VersionedJson.writeDocument(path.resolve(CampaignDirectory.MANIFEST_FILE), manifest);
                 }
@@ -82,6 +95,43 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
         return manifest;
     }
 
+    /**
+     * Makes the next result describe the definition in the log, which has {@code logged} as its manifest. An earlier command may have
+     * stored another warm start, and a directory from elsewhere another target.
+     */
+    public void adoptManifest(CampaignManifest logged) {
+        String targetSpec = logged.targetSpec().isEmpty() ? manifest.targetSpec() : logged.targetSpec();
+        if (logged.identity().equals(manifest.identity())
+                && !(targetSpec.equals(manifest.targetSpec())
+                        && logged.options()
+                                .warmStart()
+                                .equals(manifest.options().warmStart()))) {
+            manifest = new CampaignManifest(
+                    manifest.identity(),
+                    manifest.submissionKey(),
+                    logged.targetSource(),
+                    targetSpec,
+                    logged.options(),
+                    manifest.part());
+            isManifestOutdated = true;
+        }
+    }
+
+    /** Makes {@code listener} run just before the stored result changes. */
+    public void setReplacementListener(Runnable listener) {
+        replacementListener = listener;
+    }
+
+    /** Stores {@code documents}, by file name, for a part that has no result. The caller holds the lock of its campaign. */
+    public static void writeDocuments(Path path, Map<String, Object> documents) {
+        try {
+            SyncedFiles.createDirectories(path);
+        } catch (IOException e) {
+            throw AtomicFiles.createWriteError(path, e);
+        }
+        documents.forEach((name, document) -> VersionedJson.writeDocument(path.resolve(name), document));
+    }
+
     public CampaignDirectory getDirectory() {
         return CampaignDirectory.open(path);
     }
@@ -91,24 +141,11 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
         attachedDocuments.put(name, document);
     }
 
-    /** Stores an {@link UnfinishedRun} with the attached documents, and removes the reports that it outdates. */
-    public void recordRun(UnfinishedRun.ResultLocation resultLocation) {
-        writeRun(new UnfinishedRun(resultLocation, encodeDocuments(), null));
-    }
-
-    /** As {@link #recordRun}, for a run whose results are on the cluster of {@code clusterDirectory}. */
-    public void recordClusterRun(Path clusterDirectory) {
-        writeRun(UnfinishedRun.ofCluster(clusterDirectory, encodeDocuments()));
-    }
-
-    private Map<String, JsonNode> encodeDocuments() {
+    /** Stores {@code run} with the attached documents, and removes the reports that it outdates. */
+    public void recordRun(UnfinishedRun run) {
         Map<String, JsonNode> documents = new LinkedHashMap<>();
         attachedDocuments.forEach((name, document) -> documents.put(name, StoreJson.MAPPER.valueToTree(document)));
-        return documents;
-    }
-
-    private void writeRun(UnfinishedRun run) {
-        run.write(path);
+        new UnfinishedRun(run.resultLocation(), documents, run.clusterDirectory()).write(path);
         deleteFiles(CampaignDirectory.REPORT_FILES);
     }
 
@@ -192,15 +229,22 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
             SetListFile.write(listFile, failingSets);
             files.add(listFile);
         }
+        Path manifestFile = (isManifestOutdated ? staging : path).resolve(CampaignDirectory.MANIFEST_FILE);
+        if (isManifestOutdated) {
+            VersionedJson.writeDocument(manifestFile, manifest);
+            files.add(manifestFile);
+        }
         ChecksumFile.writeChecksums(
                 staging,
-                Stream.concat(files.stream(), Stream.of(path.resolve(CampaignDirectory.MANIFEST_FILE)))
+                Stream.concat(files.stream(), Stream.of(manifestFile))
+                        .distinct()
                         .toList());
         files.add(staging.resolve(CampaignDirectory.CHECKSUMS_FILE));
         return files;
     }
 
     private void removeStoredResult(CampaignResult newResult) throws IOException {
+        replacementListener.run();
         CampaignDirectory directory = getDirectory();
         if (directory.hasResult() && !isContinuation(directory.readResult(), newResult)) {
             ArchiveMove.RESULT.moveFiles(path, null);
@@ -209,14 +253,7 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
     }
 
     private void deleteFiles(List<String> names) {
-        try {
-            for (String name : names) {
-                Files.deleteIfExists(path.resolve(name));
-            }
-            SyncedFiles.syncFile(path);
-        } catch (IOException e) {
-            throw AtomicFiles.createWriteError(path, e);
-        }
+        AtomicFiles.deleteFiles(path, names);
     }
 
     /**
@@ -232,6 +269,7 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
 
     /** Replaces {@code result.json} atomically, and keeps the other files. */
     public void replaceResult(CampaignResult result) {
+        replacementListener.run();
         VersionedJson.writeDocument(path.resolve(CampaignDirectory.RESULT_FILE), result);
         deleteFiles(List.of(UnfinishedRun.FILE_NAME));
     }
@@ -245,8 +283,8 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
         }
     }
 
-    private static Optional<CampaignManifest> readCompatibleManifest(Path path, CampaignManifest expected)
-            throws IOException {
+    private static Optional<CampaignManifest> readCompatibleManifest(
+            Path path, CampaignManifest expected, boolean isPart) throws IOException {
         if (CampaignDirectory.holdsCampaign(path)) {
             CampaignManifest stored = CampaignDirectory.open(path).readManifest();
             if (!stored.identity().equals(expected.identity())) {
@@ -255,7 +293,9 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
             }
             return Optional.of(stored);
         }
-        checkUnused(path, CampaignDirectory.MANIFEST_FILE);
+        if (!isPart) {
+            checkUnused(path, CampaignDirectory.MANIFEST_FILE);
+        }
         return Optional.empty();
     }
 

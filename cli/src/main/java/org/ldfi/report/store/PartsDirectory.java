@@ -4,11 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.ldfi.files.DirectoryLock;
-import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.InputException;
 
 /**
@@ -35,38 +33,57 @@ public record PartsDirectory(Path path, PartsManifest manifest) {
                 .orElseGet(() -> List.of(CampaignDirectory.open(path)));
     }
 
+    /** Returns the campaign of which {@code partPath} is the directory of a part, if there is one. */
+    public static Optional<PartsDirectory> findParent(Path partPath) {
+        Path parentPath = partPath.resolve("../..").normalize();
+        return find(parentPath).filter(parent -> parent.findPart(partPath).isPresent());
+    }
+
+    public Optional<PartsManifest.Part> findPart(Path partPath) {
+        Path absolutePath = partPath.toAbsolutePath().normalize();
+        return manifest.parts().stream()
+                .filter(part -> resolvePart(part).toAbsolutePath().normalize().equals(absolutePath))
+                .findFirst();
+    }
+
     /**
-     * Creates the directory for {@code manifest}, or opens the one with the same identity, and runs {@code action} under its lock.
+     * Creates the directory, or continues the one that holds the same campaign, and locks it.
      *
+     * @param adopter gives the manifest that continues a stored one, or one with another identity if the campaigns differ
      * @throws InputException if the directory holds another campaign or unrelated files, or another process writes it
      */
-    public static <T> T runLocked(Path path, PartsManifest manifest, Function<PartsDirectory, T> action) {
+    public DirectoryLock acquireLock(UnaryOperator<PartsManifest> adopter) {
         try {
             // The first check keeps the lock file out of a directory that is refused; the second one is decisive.
-            findCompatible(path, manifest);
+            selectManifest(adopter);
             DirectoryLock lock = DirectoryLock.acquire(path);
-            try (lock) {
-                Optional<PartsDirectory> stored = findCompatible(path, manifest);
-                if (stored.isEmpty()) {
-                    VersionedJson.writeDocument(path.resolve(MANIFEST_FILE), manifest);
+            try {
+                PartsManifest selected = selectManifest(adopter);
+                if (!find(path).map(PartsDirectory::manifest).equals(Optional.of(selected))) {
+                    VersionedJson.writeDocument(path.resolve(MANIFEST_FILE), selected);
                 }
-                return action.apply(stored.orElse(new PartsDirectory(path, manifest)));
+                return lock;
+            } catch (IOException | RuntimeException e) {
+                lock.close();
+                throw e;
             }
         } catch (IOException e) {
             throw AtomicFiles.createWriteError(path, e);
         }
     }
 
-    private static Optional<PartsDirectory> findCompatible(Path path, PartsManifest expected) throws IOException {
-        Optional<PartsDirectory> stored = find(path);
-        if (stored.isEmpty()) {
+    private PartsManifest selectManifest(UnaryOperator<PartsManifest> adopter) throws IOException {
+        PartsManifest stored = find(path).map(PartsDirectory::manifest).orElse(null);
+        if (stored == null) {
             CampaignDirectoryWriter.checkUnused(path, MANIFEST_FILE);
-        } else if (!stored.get().manifest.identity().equals(expected.identity())) {
-            throw new InputException(path + ": the directory holds another campaign (on "
-                    + stored.get().manifest.targetSource()
+            return manifest;
+        }
+        PartsManifest adopted = adopter.apply(stored);
+        if (!adopted.identity().equals(stored.identity())) {
+            throw new InputException(path + ": the directory holds another campaign (on " + stored.targetSource()
                     + "), whose mesh, flows, scopes or options differ; choose another --output");
         }
-        return stored;
+        return adopted;
     }
 
     public Path resolvePart(PartsManifest.Part part) {
@@ -79,48 +96,15 @@ public record PartsDirectory(Path path, PartsManifest manifest) {
 
     /** Returns the directory of {@code part} if it has a result. */
     public Optional<CampaignDirectory> findResult(PartsManifest.Part part) {
-        return Optional.of(resolvePart(part))
-                .filter(CampaignDirectory::holdsCampaign)
-                .map(CampaignDirectory::open)
-                .filter(CampaignDirectory::hasResult);
-    }
-
-    public boolean hasCompleteResult(int partIndex) {
-        return findResult(manifest.parts().get(partIndex))
-                .filter(stored -> stored.readResult().stopReason() == StopReason.COMPLETE)
-                .isPresent();
+        return CampaignDirectory.findResult(resolvePart(part));
     }
 
     public Path getResultFile() {
         return path.resolve(CampaignDirectory.RESULT_FILE);
     }
 
-    /** Returns the run on a cluster that has begun and has not exported its parts, if there is one. */
-    public Optional<UnfinishedRun> findClusterRun() {
-        return UnfinishedRun.find(path);
-    }
-
-    public void recordClusterRun(Path clusterDirectory) {
-        UnfinishedRun.ofCluster(clusterDirectory, Map.of()).write(path);
-    }
-
-    public void deleteClusterRun() {
-        deleteFiles(List.of(UnfinishedRun.FILE_NAME));
-    }
-
     /** Removes the derived files before a part changes, so that none outlives its sources. */
     public void deleteAnswerFiles() {
-        deleteFiles(CampaignDirectory.ANSWER_FILES);
-    }
-
-    private void deleteFiles(List<String> names) {
-        try {
-            for (String name : names) {
-                Files.deleteIfExists(path.resolve(name));
-            }
-            SyncedFiles.syncFile(path);
-        } catch (IOException e) {
-            throw AtomicFiles.createWriteError(path, e);
-        }
+        AtomicFiles.deleteFiles(path, CampaignDirectory.ANSWER_FILES);
     }
 }

@@ -1,5 +1,6 @@
 package org.ldfi.report.store;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.ScopeLimit;
@@ -10,9 +11,22 @@ import org.ldfi.model.ScopeLimit;
  * @param identity a digest of the identities of the parts; a directory accepts only an equal one
  * @param submissionKey the prefix of the parts' keys
  * @param limits what the mesh file has and no part tests
+ * @param identityLimits those of the first run, which {@code identity} covers; null if they equal {@code limits}
  */
 public record PartsManifest(
-        String identity, String submissionKey, String targetSource, List<Part> parts, List<ScopeLimit> limits) {
+        String identity,
+        String submissionKey,
+        String targetSource,
+        List<Part> parts,
+        List<ScopeLimit> limits,
+
+        @OptionalKey @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        List<ScopeLimit> identityLimits) {
+    public PartsManifest(
+            String identity, String submissionKey, String targetSource, List<Part> parts, List<ScopeLimit> limits) {
+        this(identity, submissionKey, targetSource, parts, limits, null);
+    }
+
     /**
      * One flow in one scope, under at most one given fault.
      *
@@ -35,6 +49,22 @@ public record PartsManifest(
     }
 
     public PartsManifest withSubmissionKey(String newKey) {
-        return new PartsManifest(identity, newKey, targetSource, parts, limits);
+        return new PartsManifest(identity, newKey, targetSource, parts, limits, identityLimits);
+    }
+
+    public List<ScopeLimit> listIdentityLimits() {
+        return identityLimits == null ? limits : identityLimits;
+    }
+
+    /** Returns the manifest of the same campaign with {@code newLimits}. */
+    public PartsManifest withLimits(List<ScopeLimit> newLimits) {
+        List<ScopeLimit> firstLimits = listIdentityLimits();
+        return new PartsManifest(
+                identity,
+                submissionKey,
+                targetSource,
+                parts,
+                newLimits,
+                firstLimits.equals(newLimits) ? null : firstLimits);
     }
 }

@@ -2,6 +2,7 @@ package org.ldfi.report.store;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -27,20 +28,34 @@ public record UnfinishedRun(
         RESULT_FILE
     }
 
-    static Optional<UnfinishedRun> find(Path outputDirectory) {
+    public static Optional<UnfinishedRun> find(Path outputDirectory) {
         return Optional.of(outputDirectory.resolve(FILE_NAME))
                 .filter(Files::exists)
                 .map(file -> VersionedJson.readDocument(file, UnfinishedRun.class));
     }
 
-    static UnfinishedRun ofCluster(Path clusterDirectory, Map<String, JsonNode> documents) {
+    /** Returns whether the last run in {@code outputDirectory} has not written its result, even if a later command has. */
+    public static boolean isUnfinished(Path outputDirectory) {
+        return Files.exists(outputDirectory.resolve(FILE_NAME))
+                || !Files.exists(outputDirectory.resolve(CampaignDirectory.RESULT_FILE));
+    }
+
+    public static UnfinishedRun of(ResultLocation resultLocation) {
+        return new UnfinishedRun(resultLocation, Map.of(), null);
+    }
+
+    public static UnfinishedRun ofCluster(Path clusterDirectory) {
         return new UnfinishedRun(
                 ResultLocation.CLUSTER_LOG,
-                documents,
+                Map.of(),
                 clusterDirectory.toAbsolutePath().toString());
     }
 
-    void write(Path outputDirectory) {
+    public static void delete(Path outputDirectory) {
+        AtomicFiles.deleteFiles(outputDirectory, List.of(FILE_NAME));
+    }
+
+    public void write(Path outputDirectory) {
         VersionedJson.writeDocument(outputDirectory.resolve(FILE_NAME), this);
     }
 }

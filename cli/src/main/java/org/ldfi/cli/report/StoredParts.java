@@ -1,12 +1,17 @@
 package org.ldfi.cli.report;
 
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.ldfi.cli.CampaignOutput;
+import org.ldfi.cli.InterruptedRuns;
 import org.ldfi.model.InputException;
 import org.ldfi.report.compare.Acceptance;
 import org.ldfi.report.compare.Comparison;
@@ -17,33 +22,51 @@ import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.report.text.Formats;
 
-/** Finds the parts of a campaign that have a finding or a problem. */
-public final class PartFinder {
-    private PartFinder() {}
+/**
+ * An output directory of either layout, for the commands that read all its parts.
+ *
+ * @param parts those that have a result, in the order of the manifest
+ */
+public record StoredParts(Path path, List<CampaignDirectory> parts) {
+    /** After an interrupted run, it first fetches the saved results and writes their reports. It starts no command. */
+    public static StoredParts open(Path path, PrintWriter err) {
+        Path campaignPath = InterruptedRuns.resolveCampaign(path);
+        if (InterruptedRuns.recoverResults(campaignPath, err)) {
+            try (CampaignOutput output = CampaignOutput.open(campaignPath, ReportOptions.createDefault(err))) {
+                output.rewriteReports(new PrintWriter(Writer.nullWriter()));
+            }
+        }
+        return new StoredParts(path, PartsDirectory.listCampaigns(path));
+    }
+
+    public Optional<PartsDirectory> findPartsDirectory() {
+        return PartsDirectory.find(path);
+    }
 
     /**
-     * Returns the directories of the parts in {@code path} that have the id with {@code idPrefix}, or {@code path} itself if it has no parts.
+     * Returns every part that has the finding or the problem whose id starts with {@code idPrefix}; never none. The only part of an
+     * undivided campaign is returned unchecked, since its own error lists the ids.
      *
      * @throws InputException unless exactly one id matches
      */
-    public static List<Path> listDirectories(Path path, String idPrefix) {
-        if (PartsDirectory.find(path).isEmpty()) {
-            return List.of(path);
+    public List<CampaignDirectory> listPartsWithId(String idPrefix) {
+        if (findPartsDirectory().isEmpty()) {
+            return parts;
         }
-        Map<String, List<Path>> pathsById = new TreeMap<>();
-        for (CampaignDirectory part : PartsDirectory.listCampaigns(path)) {
+        Map<String, List<CampaignDirectory>> partsById = new TreeMap<>();
+        for (CampaignDirectory part : parts) {
             streamIds(part)
                     .filter(id -> !idPrefix.isEmpty() && id.startsWith(idPrefix.toLowerCase(Locale.ROOT)))
                     .distinct()
-                    .forEach(id -> pathsById
+                    .forEach(id -> partsById
                             .computeIfAbsent(id, key -> new ArrayList<>())
-                            .add(part.getPath()));
+                            .add(part));
         }
-        if (pathsById.size() != 1) {
-            throw new InputException(path + ": " + (pathsById.isEmpty() ? "unknown" : "ambiguous") + " id '" + idPrefix
+        if (partsById.size() != 1) {
+            throw new InputException(path + ": " + (partsById.isEmpty() ? "unknown" : "ambiguous") + " id '" + idPrefix
                     + "'; '" + Formats.formatShortCommand("show", path) + "' lists the problems");
         }
-        return pathsById.values().iterator().next();
+        return partsById.values().iterator().next();
     }
 
     private static Stream<String> streamIds(CampaignDirectory part) {
