@@ -53,13 +53,21 @@ final class ExplainCommand extends Subcommand {
         CampaignDirectory directory = InterruptedRuns.openDirectory(path, getErr());
         SearchOptions options = directory.readManifest().options();
         Request request = requestSelector.selectRequest(options.requests());
-        Experiment query = new Experiment(seedSelector.selectSeed(options.seeds()), request, new FaultSet(faults));
+        Experiment query = options.filter()
+                .addGivenFaults(
+                        new Experiment(seedSelector.selectSeed(options.seeds()), request, new FaultSet(faults)));
+        FaultSet countedFaults = options.filter().removeGivenFaults(query.faults());
         InferredLineageText inferred = InferredLineageText.read(directory, query.seed());
         if (service != null) {
             inferred.describeService(service).forEach(this::printLine);
             return ExitCode.OK;
         }
         DirectoryTarget.checkFaults(directory, faults);
+        if (!faults.containsAll(query.faults().faults())) {
+            printLine("Every run of this campaign has the given fault "
+                    + String.join(" ", options.filter().given()) + ", so this is about the set [" + query.faults()
+                    + "].");
+        }
         CampaignResult result = directory.readResult();
         if (result.stopReason() == StopReason.NONDETERMINISTIC || result.stopReason() == StopReason.MIXED_VERSIONS) {
             return reportUnknown("the campaign ended as " + StoreJson.toLabel(result.stopReason())
@@ -83,26 +91,30 @@ final class ExplainCommand extends Subcommand {
         }
         int requestIndex = requestSelector.selectIndex(options.requests());
         Explanation explanation = SearchWorker.inspectLineage(options, directory.readLineageDeltas())
-                .map(inspector -> inspector.explainFaults(query.seed(), requestIndex, query.faults()))
+                .map(inspector -> inspector.explainFaults(query.seed(), requestIndex, countedFaults))
                 .orElse(new Explanation(null, List.of()));
-        boolean hasDerivableKinds =
-                faults.stream().allMatch(fault -> options.filter().kinds().contains(fault.kind()));
+        boolean hasDerivableKinds = countedFaults.faults().stream()
+                .allMatch(fault -> options.filter().kinds().contains(fault.kind()));
         boolean isLineageAbandoned = result.scope().search().equals("whole-run");
         if (explanation.result() == null || !hasDerivableKinds || isLineageAbandoned) {
-            return explainUnderived(directory, query, requestIndex, inferred);
+            return explainUnderived(directory, query, countedFaults, requestIndex, inferred);
         }
         printDerivation(explanation, experiments);
         return Results.PASS.equals(explanation.result()) ? ExitCode.OK : ExitCode.FINDINGS;
     }
 
     private int explainUnderived(
-            CampaignDirectory directory, Experiment query, int requestIndex, InferredLineageText inferred) {
+            CampaignDirectory directory,
+            Experiment query,
+            FaultSet countedFaults,
+            int requestIndex,
+            InferredLineageText inferred) {
         List<FailingSet> subsets = directory.readFailingSets().findSubsets(query.faults()).stream()
                 .filter(set -> set.matchesRequest(query.seed(), requestIndex))
                 .toList();
-        if (subsets.isEmpty() && inferred.coversFaults(query.faults())) {
+        if (subsets.isEmpty() && inferred.coversFaults(countedFaults)) {
             printLine("Safe: this set did not run, and the inferred lineage predicts that it passes.");
-            inferred.describeFaults(query.faults()).forEach(this::printLine);
+            inferred.describeFaults(countedFaults).forEach(this::printLine);
             return ExitCode.OK;
         }
         if (subsets.isEmpty()) {

@@ -1,6 +1,7 @@
 package org.ldfi.cli;
 
 import java.nio.file.Path;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.solver.SearchOptions;
@@ -34,9 +35,13 @@ final class FormulaCommand extends Subcommand {
         LineageInspector inspector = SearchWorker.inspectLineage(options, directory.readLineageDeltas())
                 .orElseThrow(() -> new InputException(
                         path + ": the campaign used the whole-run search, which stores no lineage graph"));
+        FaultSet given = FaultSet.parse(options.filter().given());
         getOut().print("c ldfi formula for seed " + seed + ", request " + requestIndex + " and at most " + size
-                + " faults\n");
-        inspector.buildFormula(seed, requestIndex, size).writeDimacs(getOut());
+                + " faults" + (given.size() == 0 ? "" : " besides the given one") + "\n");
+        inspector
+                .buildFormula(seed, requestIndex, size)
+                .withGivenFaults(given.faults())
+                .writeDimacs(getOut());
         return ExitCode.OK;
     }
 }

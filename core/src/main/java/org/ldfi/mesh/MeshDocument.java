@@ -123,9 +123,9 @@ public record MeshDocument(List<Mesh> flows, List<CampaignScope> scopes) {
         return limits;
     }
 
-    private static boolean isCovered(CampaignScope scope, List<Mesh> testedFlows, List<CampaignPart> testedParts) {
+    private boolean isCovered(CampaignScope scope, List<Mesh> testedFlows, List<CampaignPart> testedParts) {
         try {
-            List<CampaignPart> parts = new PartSelection(testedFlows, List.of(scope)).listParts();
+            List<CampaignPart> parts = new PartSelection(this, testedFlows, List.of(scope)).listParts();
             return !parts.isEmpty()
                     && parts.stream()
                             .allMatch(part -> testedParts.stream().anyMatch(tested -> tested.coversPart(part)));

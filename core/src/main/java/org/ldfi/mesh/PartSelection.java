@@ -6,8 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.InputException;
 
-/** The flows and scopes of a mesh file that a command selects. */
-public record PartSelection(List<Mesh> flows, List<CampaignScope> scopes) {
+/** The flows and scopes of {@code document} that a command selects. */
+public record PartSelection(MeshDocument document, List<Mesh> flows, List<CampaignScope> scopes) {
     private static final int MAX_PART_COUNT = 1_000;
 
     /**
@@ -19,7 +19,7 @@ public record PartSelection(List<Mesh> flows, List<CampaignScope> scopes) {
     public static PartSelection select(
             MeshDocument document, @Nullable String flowName, @Nullable String scopeName, CampaignScope overrides) {
         List<Mesh> flows = flowName == null ? document.flows() : List.of(document.selectFlow(flowName));
-        return new PartSelection(flows, document.selectScopes(flows, scopeName, overrides));
+        return new PartSelection(document, flows, document.selectScopes(flows, scopeName, overrides));
     }
 
     /** Returns whether the campaign is divided into parts. The number of faults that a glob matches does not decide that. */
@@ -31,30 +31,48 @@ public record PartSelection(List<Mesh> flows, List<CampaignScope> scopes) {
     /**
      * Returns the parts, those with the smallest fault sets first.
      *
-     * @throws InputException if a scope's {@code given} matches a fault in none of its flows
+     * @throws InputException if there is no part or too many, or a scope's {@code given} matches a fault in no flow of the file
      */
     public List<CampaignPart> listParts() {
         List<CampaignPart> parts = new ArrayList<>();
+        InputException mismatch = null;
         for (CampaignScope scope : scopes) {
             int previousCount = parts.size();
-            InputException mismatch = null;
+            InputException scopeMismatch = null;
             for (Mesh flow : flows.stream().filter(scope::includesFlow).toList()) {
                 try {
                     parts.addAll(CampaignPart.listParts(flow, scope));
                 } catch (InputException exception) {
-                    mismatch = exception;
+                    scopeMismatch = exception;
+                }
+                if (parts.size() > MAX_PART_COUNT) {
+                    throw new InputException("the flows, scopes and given faults make more than " + MAX_PART_COUNT
+                            + " parts, which is the limit; narrow the campaign with --flow, --scope or --given");
                 }
             }
-            if (mismatch != null && parts.size() == previousCount) {
-                throw mismatch;
+            if (scopeMismatch != null && parts.size() == previousCount) {
+                if (document.flows().stream().noneMatch(flow -> hasParts(flow, scope))) {
+                    throw scopeMismatch;
+                }
+                mismatch = scopeMismatch;
             }
         }
-        if (parts.size() > MAX_PART_COUNT) {
+        if (mismatch != null && parts.isEmpty()) {
             throw new InputException(
-                    "the flows, scopes and given faults make " + parts.size() + " parts; expected at most "
-                            + MAX_PART_COUNT + "; narrow the campaign with --flow, --scope or --given");
+                    "the given fault concerns only flows that are not selected; in the selected one, "
+                            + mismatch.getMessage(),
+                    mismatch);
         }
         parts.sort(Comparator.comparingInt(CampaignPart::maxFaults));
         return parts;
+    }
+
+    private static boolean hasParts(Mesh flow, CampaignScope scope) {
+        try {
+            return scope.includesFlow(flow)
+                    && !CampaignPart.listParts(flow, scope).isEmpty();
+        } catch (InputException exception) {
+            return false;
+        }
     }
 }

@@ -1,17 +1,19 @@
 package org.ldfi.cli.report;
 
-import static org.ldfi.report.text.Formats.formatCount;
 import static org.ldfi.report.text.Formats.sanitizeText;
 
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.ldfi.cli.ResultSummary;
 import org.ldfi.model.InputException;
 import org.ldfi.report.owner.OwnerSummary;
 import org.ldfi.report.owner.OwnerSummary.OwnedProblem;
 import org.ldfi.report.parts.PartsResultBuilder;
+import org.ldfi.report.problem.Problem;
 import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.Verdict;
 
 /** Prints the problems, changes and statuses of one team or service. */
 final class OwnerPrinter {
@@ -21,20 +23,27 @@ final class OwnerPrinter {
 
     /**
      * @param directories the campaign's one directory, or those of its parts
+     * @param uniter as for {@link OwnerSummary#listProblems}
      * @throws InputException if none has a team or service {@code name}
      */
-    static void printOwner(List<CampaignDirectory> directories, String name, String verdict, PrintWriter out) {
+    static void printOwner(
+            List<CampaignDirectory> directories,
+            String name,
+            Verdict verdict,
+            String verdictLine,
+            UnaryOperator<Problem> uniter,
+            PrintWriter out) {
         Map<String, OwnerSummary> summariesByName = OwnerSummary.collectSummaries(directories);
         OwnerSummary summary = summariesByName.get(name);
         if (summary == null) {
             throw new InputException("--owner '" + name + "' is no team or service that the campaign reached; "
                     + describeNames(summariesByName));
         }
-        List<OwnedProblem> problems = summary.listProblems();
+        List<OwnedProblem> problems = summary.listProblems(uniter);
         String services = summary.isTeam() && !summary.getServices().isEmpty()
                 ? " (" + String.join(", ", summary.getServices()) + ")"
                 : "";
-        out.println(sanitizeText(name + services + " has " + formatCount(problems.size(), "problem")) + ".\n");
+        out.println(sanitizeText(name + services + " has " + summary.describeCount(verdict)) + ".\n");
         for (OwnedProblem owned : problems) {
             ResultSummary.printProblem(
                     owned.problem(), owned.directories().get(0).readResult(), out);
@@ -42,8 +51,7 @@ final class OwnerPrinter {
                 ResultSummary.printField(
                         "parts",
                         PartsResultBuilder.formatNames(owned.directories().stream()
-                                .map(directory ->
-                                        String.valueOf(directory.getPath().getFileName()))
+                                .map(ShowCommand::getPartName)
                                 .toList()),
                         out);
             }
@@ -53,7 +61,7 @@ final class OwnerPrinter {
             CompareCommand.printComparison(comparison, out);
             out.println();
         });
-        out.println("The whole campaign: " + verdict);
+        out.println("The whole campaign: " + verdictLine);
     }
 
     private static String describeNames(Map<String, OwnerSummary> summariesByName) {

@@ -45,6 +45,7 @@ import org.ldfi.report.problem.ProblemFile;
 import org.ldfi.report.store.AtomicFiles;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.PartKey;
+import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.report.store.StopReason;
 import org.ldfi.report.trace.TargetModel;
 import org.ldfi.report.trace.TraceRecorder;
@@ -310,7 +311,10 @@ public final class ReportOptions {
         measuring.exceptionally(failure -> null).join();
         FlowDependencies dependencies = dependencySource.computeDependencies(directory, spec);
         Path path = directory.getPath();
-        AtomicFiles.write(path.resolve(HtmlReport.FILE_NAME), output -> HtmlReport.write(report, dependencies, output));
+        AtomicFiles.write(
+                path.resolve(HtmlReport.FILE_NAME),
+                output -> HtmlReport.write(
+                        report, dependencies, PartsDirectory.findParent(path).isPresent(), output));
         AtomicFiles.write(path.resolve(JUnitReport.FILE_NAME), output -> JUnitReport.write(report, output));
         AtomicFiles.write(path.resolve(MarkdownReport.FILE_NAME), output -> MarkdownReport.write(report, output));
         return report;

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.PartsSummary;
@@ -21,6 +22,7 @@ import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.diagnosis.DiagnosisTree;
 import org.ldfi.report.format.FindingText;
 import org.ldfi.report.parts.PartsResult;
+import org.ldfi.report.parts.PartsResultBuilder;
 import org.ldfi.report.problem.Problem;
 import org.ldfi.report.problem.ProblemFile;
 import org.ldfi.report.store.CampaignDirectory;
@@ -61,14 +63,36 @@ public final class ShowCommand extends Subcommand {
         }
         StoredParts campaign = StoredParts.open(path, getErr());
         Optional<PartsDirectory> divided = campaign.findPartsDirectory();
-        if (id != null) {
-            printItem(campaign.listPartsWithId(id), id);
+        if (id != null && id.startsWith(Problem.ID_PREFIX)) {
+            printProblem(
+                    campaign.listPartsWithId(id),
+                    id,
+                    problem -> divided.map(whole -> PartsResult.read(whole).uniteProblem(problem))
+                            .orElse(problem));
+        } else if (id != null) {
+            List<CampaignDirectory> parts = campaign.listPartsWithId(id);
+            printFinding(
+                    parts.get(0),
+                    Comparison.readFinding(parts.get(0), id),
+                    parts.get(0).readResult());
+            if (parts.size() > 1) {
+                getOut().println("It is in the parts "
+                        + PartsResultBuilder.formatNames(
+                                parts.stream().map(ShowCommand::getPartName).toList())
+                        + "; this is the run of the first.");
+            }
+        } else if (owner != null && divided.isPresent()) {
+            PartsResult result = PartsResult.read(divided.get());
+            OwnerPrinter.printOwner(
+                    campaign.parts(), owner, result.verdict(), result.summary(), result::uniteProblem, getOut());
         } else if (owner != null) {
+            CampaignDirectory directory = campaign.parts().get(0);
             OwnerPrinter.printOwner(
                     campaign.parts(),
                     owner,
-                    divided.map(whole -> PartsResult.read(whole).summary())
-                            .orElseGet(() -> describeVerdict(campaign.parts().get(0))),
+                    directory.readResult().verdict(),
+                    describeVerdict(directory),
+                    UnaryOperator.identity(),
                     getOut());
         } else if (divided.isPresent()) {
             PartsSummary.printResult(divided.get(), PartsResult.read(divided.get()), Integer.MAX_VALUE, getOut());
@@ -84,15 +108,8 @@ public final class ShowCommand extends Subcommand {
         return ExitCode.OK;
     }
 
-    private void printItem(List<CampaignDirectory> parts, String idPrefix) {
-        CampaignDirectory directory = parts.get(0);
-        path = directory.getPath();
-        CampaignResult result = directory.readResult();
-        if (idPrefix.startsWith(Problem.ID_PREFIX)) {
-            printProblem(selectProblem(readProblemFile(directory).problems(), idPrefix), result);
-        } else {
-            printFinding(directory, Comparison.readFinding(directory, idPrefix), result);
-        }
+    static String getPartName(CampaignDirectory directory) {
+        return String.valueOf(directory.getPath().getFileName());
     }
 
     private static String describeVerdict(CampaignDirectory directory) {
@@ -119,16 +136,22 @@ public final class ShowCommand extends Subcommand {
         return matches.get(0);
     }
 
-    private void printProblem(Problem problem, CampaignResult result) {
-        ResultSummary.printProblem(problem, result, getOut());
-        getOut().println();
-        result.findings().stream()
-                .filter(finding -> problem.findingIds().contains(finding.id()))
-                .sorted(Comparator.comparingInt(finding -> problem.findingIds().indexOf(finding.id())))
-                .forEach(finding -> getOut().println(
-                                finding.id() + "  " + Formats.sanitizeText(CauseSentence.describeCause(finding))));
+    /** Prints the problem once, and its findings in each of {@code parts}. */
+    private void printProblem(List<CampaignDirectory> parts, String idPrefix, UnaryOperator<Problem> uniter) {
+        Problem first = selectProblem(readProblemFile(parts.get(0)).problems(), idPrefix);
+        ResultSummary.printProblem(uniter.apply(first), parts.get(0).readResult(), getOut());
+        for (CampaignDirectory part : parts) {
+            List<String> findingIds =
+                    selectProblem(readProblemFile(part).problems(), idPrefix).findingIds();
+            getOut().println(parts.size() > 1 ? "\nIn " + getPartName(part) + ":" : "");
+            part.readResult().findings().stream()
+                    .filter(finding -> findingIds.contains(finding.id()))
+                    .sorted(Comparator.comparingInt(finding -> findingIds.indexOf(finding.id())))
+                    .forEach(finding -> getOut().println(
+                                    finding.id() + "  " + Formats.sanitizeText(CauseSentence.describeCause(finding))));
+        }
         getOut().println("\nExplain one: " + Formats.formatShortCommand("show", path) + " "
-                + problem.findingIds().get(0));
+                + first.findingIds().get(0));
     }
 
     private void printFinding(CampaignDirectory directory, FindingRecord finding, CampaignResult result) {

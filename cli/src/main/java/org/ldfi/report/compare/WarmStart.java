@@ -102,7 +102,11 @@ public final class WarmStart {
                 index -> inheritedGuesses
                         .computeIfAbsent(
                                 index,
-                                absent -> toGuess.apply(earlier.warmStart().get(index)))
+                                // Release 0.6.0 could store the options of a resuming command, without the logged warm
+                                // start.
+                                absent -> index < earlier.warmStart().size()
+                                        ? toGuess.apply(earlier.warmStart().get(index))
+                                        : Optional.empty())
                         .map(guesses::internValue)
                         .orElse(-1));
         return options.withWarmStart(List.copyOf(guesses.getValues()), plans, lineage.orElse(null));

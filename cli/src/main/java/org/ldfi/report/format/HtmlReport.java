@@ -48,11 +48,14 @@ public final class HtmlReport {
 
     private HtmlReport() {}
 
-    public static void write(Report report, FlowDependencies dependencies, OutputStream output) throws IOException {
+    /** @param isPart whether the file is in {@code parts/NAME} of a campaign, to whose report it then links */
+    public static void write(Report report, FlowDependencies dependencies, boolean isPart, OutputStream output)
+            throws IOException {
         String script = readScripts(SCRIPT_NAMES);
         // JSON has '<' only inside strings, where the escape means the same and cannot end the element.
         String data = StoreJson.MAPPER
-                .writeValueAsString(createData(report, dependencies))
+                .writeValueAsString(
+                        createData(report, dependencies).put("campaign_link", isPart ? "../../" + FILE_NAME : null))
                 .replace("<", "\\u003c");
         String page =
                 readResource("page.html").formatted(computeSha256(script), readResource("report.css"), data, script);
@@ -115,7 +118,8 @@ public final class HtmlReport {
         }
     }
 
-    static String computeSha256(String text) {
+    /** Returns the digest by which a content security policy allows the script {@code text}. */
+    public static String computeSha256(String text) {
         try {
             return Base64.getEncoder()
                     .encodeToString(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)));

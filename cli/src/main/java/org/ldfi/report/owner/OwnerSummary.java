@@ -11,10 +11,13 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.problem.Problem;
 import org.ldfi.report.problem.ProblemFile;
 import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.Verdict;
+import org.ldfi.report.text.Formats;
 
 /** Unites the stored {@link OwnerView}s of one team or service over the parts of a campaign. */
 public final class OwnerSummary {
@@ -82,9 +85,19 @@ public final class OwnerSummary {
         return services;
     }
 
-    /** Returns the problems by rank. */
-    public List<OwnedProblem> listProblems() {
+    /** Returns text such as {@code 2 problems}, which is only a lower bound if the campaign's {@code verdict} is incomplete. */
+    public String describeCount(Verdict verdict) {
+        return Formats.formatCount(problemsById.size(), "problem") + (verdict == Verdict.INCOMPLETE ? " so far" : "");
+    }
+
+    /**
+     * Returns the problems by rank.
+     *
+     * @param uniter adds what the other parts know of a problem
+     */
+    public List<OwnedProblem> listProblems(UnaryOperator<Problem> uniter) {
         return problemsById.values().stream()
+                .map(owned -> new OwnedProblem(uniter.apply(owned.problem()), owned.directories()))
                 .sorted(Comparator.comparing(OwnedProblem::problem, Problem.RANK_ORDER))
                 .toList();
     }

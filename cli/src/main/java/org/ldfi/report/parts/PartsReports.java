@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.ldfi.report.format.CombinedJUnitReport;
+import org.ldfi.report.format.HtmlReport;
 import org.ldfi.report.format.MarkdownReport;
 import org.ldfi.report.owner.OwnerSummary;
 import org.ldfi.report.problem.Problem;
@@ -20,7 +21,6 @@ import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.report.store.Verdict;
 import org.ldfi.report.store.VersionedJson;
-import org.ldfi.report.text.Formats;
 
 /** Writes the files beside the manifest of a campaign with several parts. They link to the parts' own reports. */
 public final class PartsReports {
@@ -34,7 +34,7 @@ public final class PartsReports {
             <html lang="en">
             <head>
             <meta charset="utf-8">
-            <meta http-equiv="Content-Security-Policy" content="default-src 'none'; img-src data:; style-src 'unsafe-inline'">
+            <meta http-equiv="Content-Security-Policy" content="default-src 'none'; img-src data:; style-src 'unsafe-inline'; script-src 'sha256-%s'">
             <meta name="viewport" content="width=device-width, initial-scale=1">
             <title>ldfi report</title>
             <link rel="icon" href="data:,">
@@ -43,17 +43,36 @@ public final class PartsReports {
             body { max-width: 1280px; margin: 0 auto; padding: 16px 24px; font: 14px/1.5 system-ui, sans-serif; }
             table { border-collapse: collapse; width: 100%%; }
             th, td { border-bottom: 1px solid #8884; padding: 6px 12px 6px 0; text-align: left; vertical-align: top; }
-            td:first-child { white-space: nowrap; }
+            h1, li, td { overflow-wrap: anywhere; }
+            @media (min-width: 700px) { td:first-child { white-space: nowrap; } }
+            @media (max-width: 699px) {
+              tr, td { display: block; border: 0; padding: 2px 0; }
+              tr { border-bottom: 1px solid #8884; padding: 6px 0; }
+              tr:has(th), td:empty { display: none; }
+            }
+            h1 { border-left: 8px solid; padding-left: 12px; font-size: 22px; }
+            h1.good { border-color: #2e9e5b; }
+            h1.bad { border-color: #d64545; }
+            h1.incomplete { border-color: #d99a00; }
             .owner:not(:target), body:has(.owner:target) > main { display: none; }
             .owner { scroll-margin-top: 100vh; }
             </style>
             </head>
             <body>
-            <h1>%s</h1>
+            <h1 class="%s">%s</h1>
+            <p id="unknown-owner" hidden><strong>The address names no team or service of this report.</strong></p>
             <ul>%s</ul>
             <main>%s%s%s</main>
-            %s</body>
+            %s<script>%s</script></body>
             </html>
+            """;
+
+    private static final String SCRIPT = """
+            for (const type of ['load', 'hashchange']) {
+              addEventListener(type, () => {
+                document.getElementById('unknown-owner').hidden = !location.hash.startsWith('#owner-') || document.querySelector('.owner:target') !== null;
+              });
+            }
             """;
 
     /** @param link the URL that the first cell links to; empty for none */
@@ -145,6 +164,8 @@ public final class PartsReports {
 
     private static String formatHtml(PartsResult result, Map<String, OwnerSummary> owners) {
         return PAGE.formatted(
+                HtmlReport.computeSha256(SCRIPT),
+                selectTone(result),
                 escapeHtml4(result.summary()),
                 wrapTexts("li", listNotes(result)),
                 formatTable("Problems", PROBLEM_HEADER, listProblemRows(result)),
@@ -158,20 +179,29 @@ public final class PartsReports {
                                         List.of(
                                                 entry.getKey(),
                                                 Integer.toString(entry.getValue()
-                                                        .listProblems()
+                                                        .listProblems(result::uniteProblem)
                                                         .size()),
                                                 String.join(
                                                         ", ", entry.getValue().getServices()))))
                                 .toList()),
                 formatTable("Parts", PART_HEADER, listPartRows(result)),
                 owners.entrySet().stream()
-                        .map(entry -> formatOwner(entry.getKey(), entry.getValue()))
-                        .collect(Collectors.joining()));
+                        .map(entry -> formatOwner(entry.getKey(), entry.getValue(), result))
+                        .collect(Collectors.joining()),
+                SCRIPT);
+    }
+
+    /** The summary starts with another word than the verdict's if a rerun has failed or is missing. */
+    private static String selectTone(PartsResult result) {
+        if (result.summary().startsWith("PASS")) {
+            return "good";
+        }
+        return result.summary().startsWith("INCOMPLETE") ? "incomplete" : "bad";
     }
 
     /** Returns the section that replaces the page's tables while the address names it. */
-    private static String formatOwner(String name, OwnerSummary owner) {
-        List<Row> problemRows = owner.listProblems().stream()
+    private static String formatOwner(String name, OwnerSummary owner, PartsResult result) {
+        List<Row> problemRows = owner.listProblems(result::uniteProblem).stream()
                 .map(owned -> new Row(
                         formatLink(getPartName(owned.directories().get(0))) + formatOwnerLink(name),
                         List.of(
@@ -188,7 +218,7 @@ public final class PartsReports {
                         List.of(getPartName(entry.getKey()), entry.getValue().describeCounts())))
                 .toList();
         return "<section class=\"owner\" id=\"owner-" + escapeHtml4(name) + "\"><h2>" + escapeHtml4(name) + " has "
-                + Formats.formatCount(problemRows.size(), "problem")
+                + owner.describeCount(result.verdict())
                 + "</h2><p>The verdict above is that of the <a href=\"#\">whole report</a>.</p>\n"
                 + formatTable("Problems", PROBLEM_HEADER.subList(0, PROBLEM_HEADER.indexOf("example")), problemRows)
                 + formatTable("Since the baseline", List.of("part", "findings"), statusRows) + "</section>\n";

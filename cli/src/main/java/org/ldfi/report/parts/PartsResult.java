@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.ScopeLimit;
+import org.ldfi.report.problem.Problem;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.OptionalKey;
 import org.ldfi.report.store.PartsDirectory;
@@ -72,6 +73,16 @@ public record PartsResult(
 
             @OptionalKey @JsonInclude(JsonInclude.Include.NON_EMPTY)
             List<String> assumptions) {}
+
+    /** Returns a part's {@code problem} with what all parts together say about it, so that its change removes it from each. */
+    public Problem uniteProblem(Problem problem) {
+        return problems.stream()
+                .filter(shared -> shared.id().equals(problem.id()))
+                .findFirst()
+                .map(shared ->
+                        problem.withText(shared.brokenInvariant(), shared.title(), shared.change(), shared.accepted()))
+                .orElse(problem);
+    }
 
     public static PartsResult read(PartsDirectory directory) {
         if (!Files.exists(directory.getResultFile())) {

@@ -31,6 +31,20 @@ public record Problem(
         }
     }
 
+    public Problem withText(boolean isInvariantBroken, String newTitle, String newChange, boolean isAccepted) {
+        return new Problem(
+                id,
+                kind,
+                isInvariantBroken,
+                newTitle,
+                newChange,
+                findingIds,
+                faultCount,
+                affectedRequestCount,
+                requestShare,
+                isAccepted);
+    }
+
     public static final String ID_PREFIX = "p-";
 
     /** The number of problems that the terminal, summary.md and the first screen of report.html show. */

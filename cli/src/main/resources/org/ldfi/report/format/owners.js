@@ -85,9 +85,10 @@ class OwnerFilterView {
     const findingIds = new Set([...problems.flatMap(problem => problem.finding_ids), ...owner.earlier_finding_ids]);
     return [
       createElement('div', {},
-        createElement('h2', {}, `${owner.team ? 'Team' : 'Service'} ${owner.name} has ${formatCount(problems.length, 'problem')}`),
+        createElement('h2', {}, `${owner.team ? 'Team' : 'Service'} ${owner.name} has ${formatCount(problems.length, 'problem')}`,
+          report.result.verdict === 'incomplete' && ' so far'),
         createElement('p.muted', {}, owner.team && owner.services.length > 0 && `It owns ${owner.services.join(', ')}. `,
-          'The verdict above is that of the ', createElement('a', {href: formatOwnerLink('')}, 'whole report'), '.')),
+          'The verdict above is that of the ', createElement('a', {href: formatOwnerLink('')}, report.campaign_link ? 'whole part' : 'whole report'), '.')),
       createElement('div.statistics', {}, renderStatistics(report, id => findingIds.has(id))),
     ];
   }

@@ -79,6 +79,8 @@ function renderVerdict(report) {
       warnings.length > leadingCount
         && createElement('a.badge.impaired', {href: '#scope'}, formatCount(warnings.length - leadingCount, 'warning')),
       renderTotals(report)),
+    report.campaign_link && createElement('p.muted', {id: 'campaign-link'}, 'This verdict covers one part of a campaign. See the ',
+      createElement('a', {href: report.campaign_link}, 'report of all parts'), '.'),
     report.problems.length > 0 && createElement('p.fault-scope', {},
       `Faults: ${report.facts.find(({label}) => label === 'faults').lines.join('; ')}.`),
     report.acceptance_effects.map(text => createElement(`p.callout.acceptance-effect.${report.passes_with_acceptances ? 'good' : 'bad'}`, {}, text)),

@@ -19,7 +19,8 @@ function renderAcceptanceHint(problem, entries) {
   const faultFreeIds = entries.map(entry => entry.fault_free_id).filter(Boolean);
   const ids = faultFreeIds.length < entries.length ? [problem.id, ...faultFreeIds] : faultFreeIds;
   return createElement('p.muted', {}, 'To accept all findings of this problem, run ',
-    ids.map((id, index) => [index > 0 && ' and ', createElement('code', {}, `ldfi accept DIR ${id} --accepted FILE`)]), '.');
+    ids.map((id, index) => [index > 0 && ' and ',
+      createElement('code', {}, `ldfi accept DIR ${id} --accepted FILE --reason TEXT --owner NAME --expires YYYY-MM-DD`)]), '.');
 }
 
 function renderProblem(problem, entries, findingElements, report) {

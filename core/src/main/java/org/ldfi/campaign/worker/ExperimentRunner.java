@@ -15,6 +15,8 @@ import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.BuildChangedException;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.LimitExceededException;
@@ -211,8 +213,8 @@ final class ExperimentRunner {
                     && result.observation().isEmpty();
             return wasPredicted ? lastPass : null;
         }
-        Judgement judgement =
-                EvidenceChecker.checkEvidence(control, run.controlEvidence()).judgement();
+        Judgement judgement = EvidenceChecker.checkEvidence(addGivenFaults(control), run.controlEvidence())
+                .judgement();
         if (judgement.outcome() != Outcome.PASS) {
             // The session has the probe's seed, and the experiment is known to pass only with its own.
             return task.experiment().seed() == control.seed() ? judgement : null;
@@ -227,10 +229,17 @@ final class ExperimentRunner {
                     (control.faults().size() == 0 ? "with no faults, " : "under faults that it has passed, ")
                             + run.failure());
         }
-        Judgement judgement =
-                EvidenceChecker.checkEvidence(control, answer.evidence()).judgement();
+        Judgement judgement = EvidenceChecker.checkEvidence(addGivenFaults(control), answer.evidence())
+                .judgement();
         recordIfPassed(judgement);
         return judgement;
+    }
+
+    /** Returns the run that the target makes for {@code control}, against which its evidence is checked. */
+    private Experiment addGivenFaults(Experiment control) {
+        return FaultFilter.DEFAULT
+                .withGiven(FaultSet.parse(definition.getSearchOptions().getGivenList()))
+                .addGivenFaults(control);
     }
 
     private boolean recordIfPassed(@Nullable Judgement judgement) {
@@ -251,7 +260,8 @@ final class ExperimentRunner {
             throws TargetException {
         boolean isReusable = false;
         try {
-            ControlSession session = new ControlSession(acquired.target(), control);
+            ControlSession session =
+                    new ControlSession(acquired.target(), control == null ? null : addGivenFaults(control));
             TargetAnswer answer = search.callTarget(experiment, purpose, session);
             Evidence evidence =
                     answer instanceof TargetAnswer.WholeRun wholeRun ? wholeRun.evidence() : session.getEvidence();
