@@ -125,7 +125,7 @@ public final class InterruptedRuns {
                         + " fetch them with 'ldfi export', or repeat the 'ldfi run' command"));
     }
 
-    /** Exports each part that has no complete result. Returns nothing if {@code log} lacks the campaign. */
+    /** Exports each part whose stored result is not final. Returns nothing if {@code log} lacks the campaign. */
     private static Optional<GroupStatus> exportParts(StoredLog log, OutputLayout layout, PrintWriter err) {
         Optional<GroupStatus> group = log.client().findGroup(layout.getSubmissionKey());
         if (group.isEmpty()) {
@@ -134,8 +134,9 @@ public final class InterruptedRuns {
         err.println("The last run in " + layout.getPath() + " was interrupted; these are the results that it saved.");
         List<Optional<CampaignSummary>> summaries = group.get().parts();
         for (int index = 0; index < Math.min(summaries.size(), layout.countParts()); index++) {
+            CampaignDirectory part = CampaignDirectory.ofPart(layout.resolvePart(index));
             if (summaries.get(index).isPresent()
-                    && !CampaignDirectory.ofPart(layout.resolvePart(index)).isComplete()) {
+                    && (!part.isComplete() || part.findUnfinishedRun().isPresent())) {
                 exportPart(
                         log, layout, index, summaries.get(index).orElseThrow().getCampaignId());
             }
