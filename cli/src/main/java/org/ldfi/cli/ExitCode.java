@@ -24,7 +24,7 @@ public final class ExitCode {
     /** Returns the exit code of a command that has written {@code report}. */
     public static int ofReport(Report report) {
         int exitCode = ofCampaign(report.result().stopReason(), report.countUnacceptedFindings());
-        return exitCode == OK && report.countMissingReruns() > 0 ? INCOMPLETE : exitCode;
+        return exitCode == OK && report.countUndecidedFindings() > 0 ? INCOMPLETE : exitCode;
     }
 
     /** Returns the exit code of a campaign whose parts have the codes {@code first} and {@code second}. */

@@ -6,9 +6,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,39 +20,42 @@ import org.ldfi.model.Cause;
 import org.ldfi.model.ExceededMaximum;
 import org.ldfi.report.compare.Acceptance;
 import org.ldfi.report.compare.Comparison.Change;
+import org.ldfi.report.compare.Pin;
+import org.ldfi.report.compare.StoredAcceptances;
 import org.ldfi.report.problem.ProblemGroups;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.trace.CallSite;
 
 /** Selects, by ids, each finding's entry in the accepted-findings file. {@link PinnedAcceptances} checks what the entry covers. */
 final class AcceptanceTable {
-    private final Map<String, Acceptance> acceptancesByFindingId = new HashMap<>();
+    private final Map<String, List<Acceptance>> acceptancesByFindingId = new HashMap<>();
     /** The entries that name a former id which other defects may share. They accept nothing, and must be renewed. */
     private final Map<String, Acceptance> ambiguousAcceptancesByFindingId = new HashMap<>();
 
-    private final List<Acceptance> unusedAcceptances;
+    private final Map<String, Acceptance> acceptancesById = new LinkedHashMap<>();
+    private final Map<String, Pin> pinsById;
+    private final Set<String> usedIds = new HashSet<>();
     private final LocalDate today;
 
     /**
-     * A finding takes the entry for its id, for its problem, or for a former id that is known to stand for its defect. It prefers one
-     * that has not expired.
+     * A finding takes the entries for its id, for its problem, for a former id that is known to stand for its defect, and those whose
+     * pin has it.
      *
      * @param changesById the comparison with the baseline, by finding id
      * @param calls every call that the target can make, or none if some are unknown
      */
     AcceptanceTable(
-            List<Acceptance> acceptances,
+            StoredAcceptances stored,
             List<FindingRecord> findings,
             Map<String, Change> changesById,
             List<CallSite> calls,
             LocalDate today) {
         this.today = today;
+        pinsById = stored.pins();
         ProblemGroups problems = new ProblemGroups(findings, calls);
-        Map<String, Acceptance> acceptancesById = new HashMap<>();
-        acceptances.forEach(acceptance -> acceptancesById.put(acceptance.id(), acceptance));
+        stored.accepted().forEach(acceptance -> acceptancesById.put(acceptance.id(), acceptance));
         Set<String> findingIds = findings.stream().map(FindingRecord::id).collect(Collectors.toSet());
         Map<String, String> renamedIdsById = findRenamedIds(findings, calls);
-        Set<String> usedIds = new HashSet<>();
         // A finding with an exceeded maximum depends on the finding of that counter, so it comes later.
         for (FindingRecord finding : findings.stream()
                 .sorted(Comparator.comparing(AcceptanceTable::hasTwoDefects))
@@ -66,23 +71,21 @@ final class AcceptanceTable {
             Stream.ofNullable(renamedIdsById.get(entryId))
                     .filter(id -> !findingIds.contains(id))
                     .forEach(ids::add);
+            // The problem of a finding depends on the campaign's other findings, and its pin does not.
+            streamPinningEntries(finding.id()).map(Acceptance::id).forEach(ids::add);
             ids.addAll(problems.listProblemIds(finding));
             usedIds.addAll(ids);
             if (finding.faults().size() == 0) {
-                ids.stream()
-                        .map(acceptancesById::get)
-                        .filter(Objects::nonNull)
+                streamEntries(ids)
                         .forEach(acceptance -> ambiguousAcceptancesByFindingId.putIfAbsent(finding.id(), acceptance));
                 ids.clear();
                 ids.add(Acceptance.computeFaultFreeId(finding));
                 usedIds.addAll(ids);
-            }
-            if (hasTwoDefects(finding)
-                    && finding.faults().size() > 0
-                    && ProblemGroups.findCounterFinding(finding, findings)
-                            .filter(this::isAccepted)
-                            .isEmpty()) {
-                ids.retainAll(List.of(finding.id(), ProblemGroups.computeOwnProblemId(finding)));
+            } else if (hasTwoDefects(finding)) {
+                List<String> ownIds = List.of(finding.id(), ProblemGroups.computeOwnProblemId(finding));
+                Optional<FindingRecord> counterFinding = ProblemGroups.findCounterFinding(finding, findings);
+                ids.removeIf(id -> !ownIds.contains(id)
+                        && !counterFinding.map(this::isAccepted).orElseGet(() -> isPinnedWithCounter(id, finding)));
             }
             for (String id : finding.cause().withFormerId(formerProblemId).listFormerIds()) {
                 Acceptance ambiguous = acceptancesById.get(id);
@@ -93,15 +96,31 @@ final class AcceptanceTable {
                     usedIds.add(id);
                 }
             }
-            ids.stream()
-                    .map(acceptancesById::get)
-                    .filter(Objects::nonNull)
-                    .min(Comparator.comparing(acceptance -> acceptance.isExpired(today)))
-                    .ifPresent(acceptance -> acceptancesByFindingId.put(finding.id(), acceptance));
+            acceptancesByFindingId.put(
+                    finding.id(),
+                    streamEntries(ids)
+                            .sorted(Comparator.comparing(acceptance -> acceptance.isExpired(today)))
+                            .toList());
         }
-        unusedAcceptances = acceptances.stream()
-                .filter(acceptance -> !usedIds.contains(acceptance.id()))
-                .toList();
+    }
+
+    private Stream<Acceptance> streamEntries(List<String> ids) {
+        return ids.stream().distinct().map(acceptancesById::get).filter(Objects::nonNull);
+    }
+
+    private Stream<Acceptance> streamPinningEntries(String findingId) {
+        return acceptancesById.values().stream()
+                .filter(acceptance ->
+                        Stream.ofNullable(pinsById.get(acceptance.id())).anyMatch(pin -> pin.hasFinding(findingId)));
+    }
+
+    /** Returns whether the entry has pinned {@code finding}, and another entry the finding of its counter, which this campaign lacks. */
+    private boolean isPinnedWithCounter(String entryId, FindingRecord finding) {
+        Pin pin = pinsById.get(entryId);
+        return pin != null
+                && pin.hasFinding(finding.id())
+                && Stream.ofNullable(pin.counterFindingIds().get(finding.id()))
+                        .allMatch(id -> streamPinningEntries(id).anyMatch(entry -> !entry.isExpired(today)));
     }
 
     /** An entry for the failure of the request covers such a finding only if the counter's finding is accepted too. */
@@ -130,18 +149,28 @@ final class AcceptanceTable {
         return renamedIdsById;
     }
 
-    /** Returns the entry for {@code finding}, even if it has expired or may have been written for another defect. */
+    /** Returns the first entry for {@code finding}, even if it has expired or may have been written for another defect. */
     @Nullable
     Acceptance findAcceptance(FindingRecord finding) {
-        return acceptancesByFindingId.getOrDefault(finding.id(), ambiguousAcceptancesByFindingId.get(finding.id()));
+        return acceptancesByFindingId.getOrDefault(finding.id(), List.of()).stream()
+                .findFirst()
+                .orElse(ambiguousAcceptancesByFindingId.get(finding.id()));
+    }
+
+    /** Returns the entries for {@code finding} that have not expired. */
+    List<Acceptance> listValidAcceptances(FindingRecord finding) {
+        return acceptancesByFindingId.getOrDefault(finding.id(), List.of()).stream()
+                .filter(acceptance -> !acceptance.isExpired(today))
+                .toList();
     }
 
     boolean isAccepted(FindingRecord finding) {
-        Acceptance acceptance = acceptancesByFindingId.get(finding.id());
-        return acceptance != null && !acceptance.isExpired(today);
+        return !listValidAcceptances(finding).isEmpty();
     }
 
     List<Acceptance> getUnusedAcceptances() {
-        return unusedAcceptances;
+        return acceptancesById.values().stream()
+                .filter(acceptance -> !usedIds.contains(acceptance.id()))
+                .toList();
     }
 }

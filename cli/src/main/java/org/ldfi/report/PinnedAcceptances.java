@@ -2,55 +2,98 @@ package org.ldfi.report;
 
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.ExceededMaximum;
 import org.ldfi.report.compare.Acceptance;
 import org.ldfi.report.compare.CampaignProfiles;
 import org.ldfi.report.compare.Comparison;
-import org.ldfi.report.compare.Comparison.Change;
+import org.ldfi.report.compare.Decision;
+import org.ldfi.report.compare.FindingJudge;
 import org.ldfi.report.compare.FindingProfile;
 import org.ldfi.report.compare.Pin;
+import org.ldfi.report.compare.PinEvidence;
 import org.ldfi.report.compare.ProfileComparer;
 import org.ldfi.report.compare.StoredAcceptances;
 import org.ldfi.report.problem.Problem;
-import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.problem.ProblemGroups;
 import org.ldfi.report.store.FindingRecord;
-import org.ldfi.report.trace.CallSite;
 
 /** Decides which findings are accepted: an id only selects an entry, and the entry's {@link Pin} must cover the finding. */
 public final class PinnedAcceptances {
     /**
      * @param acceptance the finding's entry, even if it has expired
-     * @param excess how the finding exceeds the pin of {@code acceptance}; otherwise empty
+     * @param decision null unless a valid entry selects the finding
      */
-    record Decision(@Nullable Acceptance acceptance, boolean accepted, String excess) {}
+    record Selection(
+            @Nullable Acceptance acceptance, @Nullable Decision decision) {
+        static final Selection NONE = new Selection(null, null);
+
+        boolean hasDecision(Decision.Kind kind) {
+            return decision != null && decision.kind() == kind;
+        }
+    }
 
     private final List<Acceptance> validAcceptances;
     private final Map<String, Pin> pinsById;
-    private final CampaignProfiles profiles;
+    private final FindingJudge judge;
 
-    PinnedAcceptances(StoredAcceptances stored, CampaignProfiles profiles, LocalDate today) {
+    PinnedAcceptances(StoredAcceptances stored, FindingJudge judge, LocalDate today) {
         this.validAcceptances = stored.accepted().stream()
                 .filter(acceptance -> !acceptance.isExpired(today))
                 .toList();
         this.pinsById = new TreeMap<>(stored.pins());
-        this.profiles = profiles;
+        this.judge = judge;
     }
 
-    /** Returns, by the id of each entry that selects any, a pin of the findings that are open in {@code directory}. */
-    public static Map<String, Pin> createPins(
-            CampaignDirectory directory, List<Acceptance> acceptances, List<CallSite> modelCalls) {
-        Comparison pending = Comparison.createPending(directory);
+    /** Returns, by the id of each entry that selects any, a pin of the findings that are open in a campaign. */
+    public static Map<String, Pin> createPins(CampaignProfiles profiles, List<Acceptance> acceptances) {
+        Comparison pending = Comparison.createPending(profiles.getDirectory());
         List<FindingRecord> findings = ProfileComparer.listComparableFindings(pending);
-        Map<String, Change> changesById = pending.changes().stream()
-                .collect(Collectors.toMap(change -> change.finding().id(), change -> change));
-        AcceptanceTable table = new AcceptanceTable(acceptances, findings, changesById, modelCalls, LocalDate.MIN);
-        return createPins(table, findings, new CampaignProfiles(directory));
+        return findings.isEmpty()
+                ? Map.of()
+                : createPins(createTable(profiles, pending, acceptances), findings, profiles);
+    }
+
+    /** Returns the pin that {@code ldfi accept} writes for {@code entry}. It does not depend on the other entries. */
+    public static Pin createExplicitPin(CampaignProfiles profiles, Acceptance entry) {
+        Comparison pending = Comparison.createPending(profiles.getDirectory());
+        List<FindingRecord> findings = ProfileComparer.listComparableFindings(pending);
+        // The findings of counters may be accepted later, and those that depend on them count only from then on.
+        List<Acceptance> entries = Stream.concat(
+                        findings.stream()
+                                .flatMap(finding -> ProblemGroups.findCounterFinding(finding, findings).stream())
+                                .map(counter -> new Acceptance(counter.id(), "", "", LocalDate.MAX)),
+                        Stream.of(entry))
+                .toList();
+        AcceptanceTable table = createTable(profiles, pending, entries);
+        PinEvidence evidence = PinEvidence.read(profiles.getDirectory());
+        return createPin(
+                true,
+                findings.stream()
+                        .filter(finding -> table.listValidAcceptances(finding).contains(entry))
+                        .sorted(Comparator.comparing(FindingRecord::id))
+                        .toList(),
+                findings,
+                finding -> profiles.createPinnedProfile(finding, evidence));
+    }
+
+    private static AcceptanceTable createTable(
+            CampaignProfiles profiles, Comparison pending, List<Acceptance> entries) {
+        return new AcceptanceTable(
+                new StoredAcceptances(entries, Map.of()),
+                ProfileComparer.listComparableFindings(pending),
+                pending.changes().stream()
+                        .collect(Collectors.toMap(change -> change.finding().id(), change -> change)),
+                profiles.getFacts().modelCalls(),
+                LocalDate.MIN);
     }
 
     private static Map<String, Pin> createPins(
@@ -61,36 +104,51 @@ public final class PinnedAcceptances {
                         finding -> Objects.requireNonNull(table.findAcceptance(finding))
                                 .id(),
                         Collectors.collectingAndThen(
-                                Collectors.mapping(profiles::createProfile, Collectors.toList()),
-                                pinned -> new Pin(false, pinned))));
+                                Collectors.toList(),
+                                pinned -> createPin(false, pinned, findings, profiles::createProfile))));
+    }
+
+    private static Pin createPin(
+            boolean isExplicit,
+            List<FindingRecord> pinned,
+            List<FindingRecord> allFindings,
+            Function<FindingRecord, FindingProfile> profileFunction) {
+        Map<String, String> counterFindingIds = new TreeMap<>();
+        pinned.forEach(finding -> ProblemGroups.findCounterFinding(finding, allFindings)
+                .ifPresent(counter -> counterFindingIds.put(finding.id(), counter.id())));
+        return new Pin(isExplicit, pinned.stream().map(profileFunction).toList(), counterFindingIds);
     }
 
     /** Pins each entry that has no pin yet to the findings that it selects. */
     void addMissingPins(AcceptanceTable table, List<FindingRecord> findings) {
-        createPins(table, findings, profiles).forEach(pinsById::putIfAbsent);
+        createPins(table, findings, judge.getProfiles()).forEach(pinsById::putIfAbsent);
     }
 
     Map<String, Pin> getPins() {
         return pinsById;
     }
 
-    Decision decideAcceptance(AcceptanceTable table, FindingRecord finding) {
-        Acceptance entry = table.findAcceptance(finding);
-        boolean isSelected = table.isAccepted(finding);
-        List<FindingProfile> own = entry != null && isSelected ? selectOwnProfiles(entry, finding) : List.of();
-        Acceptance coveringEntry = isSelected ? entry : null;
+    /** @param isFailing false if the finding is the baseline's, and its rerun gave no answer */
+    Selection decideAcceptance(AcceptanceTable table, FindingRecord finding, boolean isFailing) {
+        List<Acceptance> entries = table.listValidAcceptances(finding);
+        List<FindingProfile> own = entries.stream()
+                .flatMap(entry -> selectOwnProfiles(entry, finding).stream())
+                .distinct()
+                .toList();
+        List<Acceptance> coveringEntries = new ArrayList<>(entries);
         List<FindingProfile> renamed = new ArrayList<>();
         for (Acceptance other : AcceptanceTable.hasTwoDefects(finding) ? List.<Acceptance>of() : validAcceptances) {
-            if (renamed.addAll(profiles.selectRenamedProfiles(finding, getProfiles(other))) && coveringEntry == null) {
-                coveringEntry = other;
+            if (renamed.addAll(judge.getProfiles().selectRenamedProfiles(finding, getProfiles(other)))) {
+                coveringEntries.add(other);
             }
         }
-        if (coveringEntry == null) {
-            return new Decision(entry, false, "");
+        if (!coveringEntries.isEmpty()) {
+            Decision decision = judge.comparePins(finding, own, renamed, isFailing);
+            if (!entries.isEmpty() || decision.isCovered()) {
+                return new Selection(coveringEntries.get(0), decision);
+            }
         }
-        return profiles.findExcess(finding, own, renamed, faults -> true)
-                .map(excess -> new Decision(entry, false, isSelected ? excess : ""))
-                .orElse(new Decision(coveringEntry, true, ""));
+        return new Selection(table.findAcceptance(finding), null);
     }
 
     private List<FindingProfile> selectOwnProfiles(Acceptance entry, FindingRecord finding) {

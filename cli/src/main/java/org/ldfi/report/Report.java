@@ -55,7 +55,10 @@ public record Report(
 
         boolean accepted();
 
-        /** Returns how the finding exceeds what its entry covers, and the remedy; otherwise the empty string. */
+        /** Returns whether its entry is valid, and neither shown to cover it nor to fall short of it. */
+        boolean unproven();
+
+        /** Returns why its entry does not cover the finding, and the remedy; otherwise the empty string. */
         String excess();
     }
 
@@ -74,6 +77,7 @@ public record Report(
             Comparison.@Nullable Change change,
             @Nullable Acceptance acceptance,
             boolean accepted,
+            boolean unproven,
             String excess,
             Diagnosis diagnosis,
             SortedMap<Integer, Long> setCountsBySize,
@@ -91,6 +95,7 @@ public record Report(
             List<String> problemIds,
             @Nullable Acceptance acceptance,
             boolean accepted,
+            boolean unproven,
             String excess)
             implements Item {
         @Override
@@ -155,7 +160,17 @@ public record Report(
 
     /** Returns the number of findings that fail the build. */
     public long countUnacceptedFindings() {
-        return listItems().stream().filter(item -> !item.accepted()).count() - countMissingReruns();
+        return listItems().stream().filter(item -> !item.accepted()).count() - countUndecidedFindings();
+    }
+
+    /** Returns the number of unaccepted findings that are not known to fail the build, and so make it incomplete. */
+    public long countUndecidedFindings() {
+        return listItems().stream()
+                .filter(item -> item.unproven()
+                        || (!item.accepted()
+                                && item instanceof AbsentFinding absent
+                                && absent.change().rerunMissing()))
+                .count();
     }
 
     /** Returns the number of findings outside this campaign's scope that failed a rerun. */

@@ -14,16 +14,21 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultSet;
+import org.ldfi.report.PinnedAcceptances.Selection;
 import org.ldfi.report.compare.Acceptance;
 import org.ldfi.report.compare.CampaignProfiles;
 import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.compare.Comparison.Change;
+import org.ldfi.report.compare.Decision;
+import org.ldfi.report.compare.FindingJudge;
 import org.ldfi.report.compare.ProfileComparer;
+import org.ldfi.report.compare.Rerunner;
 import org.ldfi.report.compare.StoredAcceptances;
 import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.diagnosis.Diagnosis;
@@ -73,7 +78,7 @@ public final class ReportBuilder {
     private final @Nullable CampaignDirectory baseline;
     private @Nullable Comparison comparison;
     private final LocalDate today;
-    private final Map<String, PinnedAcceptances.Decision> decisionsById = new HashMap<>();
+    private final Map<String, Selection> selectionsById = new HashMap<>();
 
     /**
      * @param baseline null if only its findings are known, from {@code comparison}
@@ -95,12 +100,17 @@ public final class ReportBuilder {
         this.acceptances = acceptances;
     }
 
-    public Report build(CampaignDirectory directory, TraceSource source, TargetModel model) {
+    /** @param profilesOpener gives the profiles of {@code directory} and of the baseline */
+    public Report build(
+            CampaignDirectory directory,
+            TraceSource source,
+            Rerunner rerunner,
+            Function<CampaignDirectory, CampaignProfiles> profilesOpener,
+            TargetModel model) {
         CampaignResult result = directory.readResult();
         List<CallSite> modelCalls = source.modelCalls().get();
         ProblemGroups groups = new ProblemGroups(result.findings(), modelCalls);
-        AcceptanceTable accepted =
-                new AcceptanceTable(acceptances.accepted(), result.findings(), changesById, modelCalls, today);
+        AcceptanceTable accepted = new AcceptanceTable(acceptances, result.findings(), changesById, modelCalls, today);
         List<FindingRecord> findings = sortFindings(result.findings(), accepted::isAccepted);
         FailingSetDiagram sets = directory.readFailingSets();
         Map<String, SetSummary> summariesById = new LinkedHashMap<>();
@@ -113,23 +123,25 @@ public final class ReportBuilder {
                 directory, groups.sortByProblem(findings), source, scan.faultFreeExperiments());
         summarizing.join();
         // Symptoms come from the diagnoses, so the statuses by id are final only now.
-        CampaignProfiles profiles = new CampaignProfiles(directory);
-        if (comparison != null && baseline != null) {
+        CampaignProfiles baselineProfiles = baseline == null ? null : profilesOpener.apply(baseline);
+        FindingJudge judge = new FindingJudge(profilesOpener.apply(directory), baselineProfiles, source, rerunner);
+        if (comparison != null && baselineProfiles != null) {
             changesById.clear();
-            new ProfileComparer(baseline, profiles)
+            new ProfileComparer(baselineProfiles, judge)
                     .refineComparison(comparison)
                     .changes()
                     .forEach(change -> changesById.put(change.finding().id(), change));
         }
-        PinnedAcceptances pinned = new PinnedAcceptances(acceptances, profiles, today);
-        decideAcceptances(pinned, accepted, findings);
+        PinnedAcceptances pinned = new PinnedAcceptances(acceptances, judge, today);
+        decideAcceptances(pinned, accepted, findings, true);
         List<Report.AbsentFinding> absentFindings = listAbsentFindings(directory, result, modelCalls, pinned);
         new StoredAcceptances(acceptances.accepted(), pinned.getPins()).write(directory);
+        judge.writeEvidence(pinned.getPins().values());
         if (comparison != null) {
             comparison = comparison.withChanges(changesById.values());
             comparison.write(directory);
         }
-        Predicate<FindingRecord> isAccepted = finding -> getDecision(finding).accepted();
+        Predicate<FindingRecord> isAccepted = finding -> getSelection(finding).hasDecision(Decision.Kind.COVERED);
         findings = sortFindings(findings, isAccepted);
         List<Report.Entry> entries = findings.stream()
                 .map(finding ->
@@ -140,7 +152,7 @@ public final class ReportBuilder {
                 .toList());
 
         List<Acceptance> unusedAcceptances = new ArrayList<>(accepted.getUnusedAcceptances());
-        decisionsById.values().forEach(decision -> unusedAcceptances.remove(decision.acceptance()));
+        selectionsById.values().forEach(selection -> unusedAcceptances.remove(selection.acceptance()));
         List<Problem> problems = groups.rankProblems(
                 findings,
                 sets,
@@ -175,8 +187,8 @@ public final class ReportBuilder {
                 comparison,
                 map,
                 unusedAcceptances,
-                decisionsById.values().stream()
-                        .map(PinnedAcceptances.Decision::acceptance)
+                selectionsById.values().stream()
+                        .map(Selection::acceptance)
                         .filter(acceptance -> acceptance != null && acceptance.isExpired(today))
                         .distinct()
                         .sorted(Comparator.comparing(Acceptance::id))
@@ -199,31 +211,43 @@ public final class ReportBuilder {
                 .toList();
     }
 
-    /** Decides the findings that have no decision yet. An ongoing finding that exceeds its pin is worse, also if the baseline's did. */
-    private void decideAcceptances(PinnedAcceptances pinned, AcceptanceTable table, List<FindingRecord> findings) {
+    /**
+     * Decides the findings that have no decision yet. That of a valid entry replaces the baseline's as the status, unless it is
+     * unproven and the finding is worse than the baseline's.
+     */
+    private void decideAcceptances(
+            PinnedAcceptances pinned, AcceptanceTable table, List<FindingRecord> findings, boolean isListed) {
         pinned.addMissingPins(table, findings);
         for (FindingRecord finding : findings) {
-            String excess = decisionsById
-                    .computeIfAbsent(finding.id(), id -> pinned.decideAcceptance(table, finding))
-                    .excess();
-            changesById.computeIfPresent(
-                    finding.id(),
-                    (id, change) -> change.status() == Comparison.Status.ONGOING && !excess.isEmpty()
-                            ? change.markWorse("its acceptance", excess)
-                            : change);
+            if (selectionsById.containsKey(finding.id())) {
+                continue;
+            }
+            Change change = changesById.get(finding.id());
+            boolean isFailing = isListed || (change != null && change.status().isFailing());
+            Selection selection = pinned.decideAcceptance(table, finding, isFailing);
+            Decision decision = selection.decision();
+            if (decision != null && change != null && isFailing) {
+                if (decision.kind() == Decision.Kind.UNPROVEN && change.status() == Comparison.Status.WORSE) {
+                    decision = Decision.ofExcess(decision.clause());
+                    selection = new Selection(selection.acceptance(), decision);
+                }
+                changesById.put(finding.id(), change.applyDecision("its acceptance", decision, isListed));
+            }
+            selectionsById.put(finding.id(), selection);
         }
     }
 
-    private PinnedAcceptances.Decision getDecision(FindingRecord finding) {
-        return decisionsById.getOrDefault(finding.id(), new PinnedAcceptances.Decision(null, false, ""));
+    private Selection getSelection(FindingRecord finding) {
+        return selectionsById.getOrDefault(finding.id(), Selection.NONE);
     }
 
     private String describeExcess(FindingRecord finding, CampaignDirectory directory) {
-        PinnedAcceptances.Decision decision = getDecision(finding);
-        return decision.acceptance() == null || decision.excess().isEmpty()
+        Selection selection = getSelection(finding);
+        Decision decision = selection.decision();
+        return selection.acceptance() == null || decision == null || decision.isCovered()
                 ? ""
-                : decision.excess() + "; to accept that too, run 'ldfi accept " + Formats.quotePath(directory.getPath())
-                        + " " + decision.acceptance().id() + " --accepted FILE'";
+                : decision.clause() + "; to accept that too, run 'ldfi accept " + Formats.quotePath(directory.getPath())
+                        + " " + selection.acceptance().id() + " --accepted FILE'";
     }
 
     private static ServiceMap buildMap(
@@ -249,15 +273,15 @@ public final class ReportBuilder {
                 .filter(Change::needsAcceptance)
                 .map(Change::finding)
                 .toList();
-        AcceptanceTable accepted =
-                new AcceptanceTable(acceptances.accepted(), openFindings, changesById, modelCalls, today);
+        AcceptanceTable accepted = new AcceptanceTable(acceptances, openFindings, changesById, modelCalls, today);
         decideAcceptances(
                 pinned,
                 accepted,
                 changes.stream()
                         .filter(change -> change.needsAcceptance() && isAcceptable(change))
                         .map(Change::finding)
-                        .toList());
+                        .toList(),
+                false);
         ProblemGroups groups =
                 new ProblemGroups(changes.stream().map(Change::finding).toList(), modelCalls);
         Set<String> ids = result.findings().stream().map(FindingRecord::id).collect(Collectors.toSet());
@@ -271,8 +295,9 @@ public final class ReportBuilder {
                                         directory.getPath(), change.finding().id())
                                 : "",
                         groups.listProblemIds(change.finding()),
-                        getDecision(change.finding()).acceptance(),
-                        getDecision(change.finding()).accepted(),
+                        getSelection(change.finding()).acceptance(),
+                        getSelection(change.finding()).hasDecision(Decision.Kind.COVERED),
+                        getSelection(change.finding()).hasDecision(Decision.Kind.UNPROVEN),
                         describeExcess(change.finding(), directory)))
                 .toList();
     }
@@ -305,8 +330,9 @@ public final class ReportBuilder {
                 CauseSentence.describeCause(finding),
                 Formats.formatReplayCommand(directory.getPath(), finding.id()),
                 changesById.get(finding.id()),
-                getDecision(finding).acceptance(),
-                getDecision(finding).accepted(),
+                getSelection(finding).acceptance(),
+                getSelection(finding).hasDecision(Decision.Kind.COVERED),
+                getSelection(finding).hasDecision(Decision.Kind.UNPROVEN),
                 describeExcess(finding, directory),
                 diagnosisFile.findDiagnosis(finding).orElse(NO_DIAGNOSIS),
                 summary.countsBySize,

@@ -1,33 +1,27 @@
 package org.ldfi.cli.report;
 
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.Subcommand;
 import org.ldfi.model.InputException;
 import org.ldfi.report.PinnedAcceptances;
 import org.ldfi.report.compare.Acceptance;
-import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.compare.FindingProfile;
 import org.ldfi.report.compare.Pin;
-import org.ldfi.report.problem.Problem;
 import org.ldfi.report.store.AtomicFiles;
 import org.ldfi.report.store.CampaignDirectory;
-import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.text.Formats;
-import org.ldfi.report.trace.CallSite;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -45,7 +39,10 @@ public final class AcceptCommand extends Subcommand {
     @Parameters(index = "0", paramLabel = "DIR", description = "The campaign's output directory.")
     private Path path;
 
-    @Parameters(index = "1", paramLabel = "ID", description = "The id of a finding or of a problem.")
+    @Parameters(
+            index = "1",
+            paramLabel = "ID",
+            description = "The id of a finding, of a problem, or of an obsolete request.")
     private String id;
 
     @Option(
@@ -69,61 +66,52 @@ public final class AcceptCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        StoredParts.open(path, getErr()).listPartsWithId(id).forEach(this::acceptFindings);
-        return ExitCode.OK;
-    }
-
-    private void acceptFindings(CampaignDirectory directory) {
-        List<Acceptance> entries =
-                new ArrayList<>(Files.exists(acceptedFile) ? AcceptedFindingsFile.read(acceptedFile) : List.of());
+        List<CampaignDirectory> parts = StoredParts.open(path, getErr()).parts();
+        List<Acceptance> entries = Files.exists(acceptedFile) ? AcceptedFindingsFile.read(acceptedFile) : List.of();
         LockFile lockFile = LockFile.read(acceptedFile, entries);
-        String entryId = resolveEntryId(directory, entries);
-        Acceptance existing = entries.stream()
-                .filter(entry -> entry.id().equals(entryId))
-                .findFirst()
-                .orElse(null);
-        Acceptance acceptance = createEntry(entryId, existing);
-        entries.remove(existing);
-        // A finding takes one entry, so other entries for the same findings must not compete with this one.
-        List<CallSite> modelCalls = DirectoryTraces.listModelCalls(directory);
-        Map<String, FindingProfile> profilesById = new TreeMap<>();
-        entries.add(acceptance);
-        for (List<Acceptance> candidates : List.of(List.of(acceptance), entries)) {
-            Stream.ofNullable(PinnedAcceptances.createPins(directory, candidates, modelCalls)
-                            .get(entryId))
-                    .flatMap(pin -> pin.findings().stream())
-                    .forEach(profile -> profilesById.put(profile.id(), profile));
-        }
-        if (profilesById.isEmpty()) {
+        AcceptableIds ids = new AcceptableIds(parts);
+        String entryId = ids.resolveId(path, id.toLowerCase(Locale.ROOT), entries);
+        Acceptance acceptance = createEntry(
+                entryId,
+                entries.stream()
+                        .filter(entry -> entry.id().equals(entryId))
+                        .findFirst()
+                        .orElse(null));
+        Pin pin = ids.listParts(entryId).stream()
+                .map(part -> PinnedAcceptances.createExplicitPin(DirectoryProfiles.open(part), acceptance))
+                .reduce(new Pin(true, List.of(), Map.of()), Pin::mergePin);
+        if (pin.findings().isEmpty() && !ids.isRequestId(entryId)) {
             throw new InputException(
                     path + ": no finding of release 0.4.0 or later belongs to the id '" + entryId + "'");
         }
-        lockFile.pins().merge(entryId, new Pin(true, List.copyOf(profilesById.values())), Pin::mergePin);
+        lockFile.pins().merge(entryId, pin, Pin::mergePin);
         String text = AcceptedFindingsFile.formatWithEntry(acceptedFile, acceptance);
         // A pin without an entry has no effect, so the lock file is written first.
-        lockFile.write(acceptedFile);
-        AtomicFiles.write(acceptedFile.toAbsolutePath(), output -> output.write(text.getBytes(StandardCharsets.UTF_8)));
-        getOut().println("Accepted " + entryId + " (" + Formats.formatCount(profilesById.size(), "finding") + ") until "
+        lockFile.write(resolveLinks(LockFile.getPath(acceptedFile)));
+        AtomicFiles.write(resolveLinks(acceptedFile), output -> output.write(text.getBytes(StandardCharsets.UTF_8)));
+        long findingCount =
+                pin.findings().stream().map(FindingProfile::id).distinct().count();
+        getOut().println("Accepted " + entryId + " ("
+                + (findingCount == 0 ? "an obsolete request" : Formats.formatCount(findingCount, "finding"))
+                + ") until "
                 + acceptance.expires() + ". Commit " + acceptedFile + " and " + LockFile.getPath(acceptedFile) + ".");
+        if (pin.findings().stream().anyMatch(profile -> profile.knownSize() != null)) {
+            getOut().println("The campaign has not searched all of its fault sets. If a later night finds others,"
+                    + " accept it again from that night.");
+        }
+        return ExitCode.OK;
     }
 
-    private String resolveEntryId(CampaignDirectory directory, List<Acceptance> entries) {
-        String givenId = id.toLowerCase(Locale.ROOT);
-        if (givenId.startsWith(Problem.ID_PREFIX)
-                || directory.readResult().findings().stream()
-                        .map(Acceptance::computeFaultFreeId)
-                        .anyMatch(givenId::equals)) {
-            return givenId;
+    /** An atomic write would replace a symbolic link, and leave the file that it names unchanged. */
+    private static Path resolveLinks(Path file) {
+        Path absolute = file.toAbsolutePath();
+        try {
+            return Files.exists(absolute)
+                    ? absolute.toRealPath()
+                    : absolute.resolveSibling(".").toRealPath().resolve(absolute.getFileName());
+        } catch (IOException e) {
+            throw new InputException(file + ": its directory is missing or cannot be read", e);
         }
-        // An entry may have an id that its finding had on an earlier night.
-        if (entries.stream().map(Acceptance::id).anyMatch(givenId::equals)
-                && directory.readResult().findings().stream()
-                        .map(FindingRecord::id)
-                        .noneMatch(givenId::equals)) {
-            return givenId;
-        }
-        FindingRecord finding = Comparison.readFinding(directory, givenId);
-        return finding.faults().size() == 0 ? Acceptance.computeFaultFreeId(finding) : finding.id();
     }
 
     private Acceptance createEntry(String entryId, @Nullable Acceptance existing) {

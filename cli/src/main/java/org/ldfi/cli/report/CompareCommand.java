@@ -12,7 +12,9 @@ import org.ldfi.report.Report;
 import org.ldfi.report.compare.CampaignComparer;
 import org.ldfi.report.compare.CampaignProfiles;
 import org.ldfi.report.compare.Comparison;
+import org.ldfi.report.compare.FindingJudge;
 import org.ldfi.report.compare.ProfileComparer;
+import org.ldfi.report.compare.Rerunner;
 import org.ldfi.report.diagnosis.CauseSentence;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
@@ -28,7 +30,7 @@ import picocli.CommandLine.Parameters;
         footer = {
             "",
             "A finding is resolved only if NEW has evidence that its fault set passes.",
-            "Exit code 1 means a new or worse finding, and 3 that there is none but NEW is incomplete."
+            "Exit code 1 means a new or worse finding, and 3 that there is none but NEW is incomplete or may be worse."
         })
 public final class CompareCommand extends Subcommand {
     @Parameters(index = "0", paramLabel = "OLD", description = "The earlier campaign's output directory.")
@@ -45,13 +47,13 @@ public final class CompareCommand extends Subcommand {
         CampaignDirectory baseline = InterruptedRuns.openDirectory(oldPath, getErr());
         CampaignDirectory current = InterruptedRuns.openDirectory(newPath, getErr());
         CampaignResult result = current.readResult();
-        Comparison comparisonById = DirectoryTraces.useSource(
-                current,
-                false,
-                source -> CampaignComparer.compareCampaigns(
-                        baseline, current, new LocalRerunner(current, source, () -> Long.MAX_VALUE, getErr())));
-        Comparison comparison =
-                new ProfileComparer(baseline, new CampaignProfiles(current)).refineComparison(comparisonById);
+        Comparison comparison = DirectoryTraces.useSource(current, false, source -> {
+            Rerunner rerunner = new LocalRerunner(current, source, () -> Long.MAX_VALUE, getErr());
+            CampaignProfiles baselineProfiles = DirectoryProfiles.open(baseline);
+            FindingJudge judge = new FindingJudge(DirectoryProfiles.open(current), baselineProfiles, source, rerunner);
+            return new ProfileComparer(baselineProfiles, judge)
+                    .refineComparison(CampaignComparer.compareCampaigns(baseline, current, rerunner));
+        });
         if (isJson) {
             getOut().println(StoreJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(comparison));
         } else {
@@ -62,7 +64,9 @@ public final class CompareCommand extends Subcommand {
                 || !comparison.getChanges(Comparison.Status.WORSE).isEmpty()) {
             return ExitCode.FINDINGS;
         }
-        return result.stopReason() == StopReason.COMPLETE ? ExitCode.OK : ExitCode.INCOMPLETE;
+        boolean isUnproven = comparison.getChanges(Comparison.Status.UNKNOWN).stream()
+                .anyMatch(change -> result.findings().contains(change.finding()));
+        return result.stopReason() == StopReason.COMPLETE && !isUnproven ? ExitCode.OK : ExitCode.INCOMPLETE;
     }
 
     static void printComparison(Comparison comparison, PrintWriter out) {

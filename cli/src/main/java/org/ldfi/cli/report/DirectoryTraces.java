@@ -1,12 +1,10 @@
 package org.ldfi.cli.report;
 
-import java.util.List;
 import java.util.function.Function;
 import org.ldfi.cli.LocalTargets;
 import org.ldfi.importer.MeshAssumptions;
 import org.ldfi.model.InputException;
 import org.ldfi.report.store.CampaignDirectory;
-import org.ldfi.report.trace.CallSite;
 import org.ldfi.report.trace.TraceSource;
 import org.ldfi.targets.TargetFactory;
 import org.ldfi.targets.TargetSpec;
@@ -54,11 +52,6 @@ final class DirectoryTraces {
                             ? source.withAssumptions(new MeshAssumptions(mesh.text())::listAssumptions)
                             : source);
         }
-    }
-
-    /** Returns every call that the campaign's mesh can make, or none for another target. */
-    static List<CallSite> listModelCalls(CampaignDirectory directory) {
-        return useSource(directory, false, source -> source.modelCalls().get());
     }
 
     static TraceSource createSource(CampaignDirectory directory, TargetFactory factory, boolean isEmulated) {

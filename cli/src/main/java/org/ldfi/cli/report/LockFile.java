@@ -32,7 +32,7 @@ record LockFile(SortedMap<String, Pin> pins) {
     }
 
     /** Writes no checksum, so that version control can merge the pins of two branches. */
-    void write(Path acceptedFile) {
-        VersionedJson.writeWithoutChecksum(getPath(acceptedFile).toAbsolutePath(), this);
+    void write(Path file) {
+        VersionedJson.writeWithoutChecksum(file, this);
     }
 }

@@ -45,7 +45,6 @@ import org.ldfi.report.problem.ProblemFile;
 import org.ldfi.report.store.AtomicFiles;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.PartKey;
-import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.report.store.StopReason;
 import org.ldfi.report.trace.TargetModel;
 import org.ldfi.report.trace.TraceRecorder;
@@ -150,7 +149,7 @@ public final class ReportOptions {
     private void readBaselinePins(CampaignDirectory baseline) {
         baselinePins.putAll(StoredAcceptances.readWithPins(baseline).pins());
         if (baseline.hasResult() && !listUnpinnedIds(baselinePins).isEmpty()) {
-            PinnedAcceptances.createPins(baseline, givenAcceptances, DirectoryTraces.listModelCalls(baseline))
+            PinnedAcceptances.createPins(DirectoryProfiles.open(baseline), givenAcceptances)
                     .forEach(baselinePins::putIfAbsent);
         }
     }
@@ -305,7 +304,12 @@ public final class ReportOptions {
         CompletableFuture<Void> measuring =
                 CompletableFuture.runAsync(() -> dependencySource.findMeasurement(directory, spec));
         Report report = new ReportBuilder(comparison, baseline, stored, LocalDate.now(ZoneOffset.UTC))
-                .build(directory, source, spec.map(TargetModels::createModel).orElse(TargetModel.UNKNOWN));
+                .build(
+                        directory,
+                        source,
+                        rerunner,
+                        DirectoryProfiles::open,
+                        spec.map(TargetModels::createModel).orElse(TargetModel.UNKNOWN));
         new ProblemFile(report.problems(), report.owners(), report.formerProblems()).write(directory);
         // The next call repeats a measurement that has failed, and throws its exception.
         measuring.exceptionally(failure -> null).join();

@@ -307,7 +307,7 @@ public final class CampaignComparer {
     private static String describeRequestRemedy(FindingRecord finding) {
         return " If the request " + finding.request().attributes()
                 + " is obsolete, leave it out of the sample and accept the id "
-                + RerunTable.computeRequestId(finding.request()) + " for one campaign.";
+                + Acceptance.computeRequestId(finding.request()) + " for one campaign.";
     }
 
     /** Returns the record of {@code rerun}, a failed run of the experiment of {@code earlier}, if only its id is another. */

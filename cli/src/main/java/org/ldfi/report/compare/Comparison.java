@@ -45,10 +45,10 @@ public record Comparison(
 
     public enum Status {
         NEW,
-        /** The finding has a fault set or a symptom that the baseline, or its acceptance, lacks. */
+        /** The finding has a fault set or a symptom that its acceptance lacks or, without an acceptance, the baseline. */
         WORSE,
         ONGOING,
-        /** The baseline has the finding, and this campaign has no evidence for or against it. */
+        /** The baseline has the finding, and this campaign cannot tell whether it is resolved, or whether it is worse. */
         UNKNOWN,
         RESOLVED;
 
@@ -98,9 +98,30 @@ public record Comparison(
                     newFinding.faults().size() < largest.faults().size() ? largest : null);
         }
 
-        /** @param excess a clause on how the finding exceeds {@code reference} */
-        public Change markWorse(String reference, String excess) {
-            return createSuccessor(Status.WORSE, finding, "Compared with " + reference + ", " + excess + ".", false);
+        /**
+         * Returns the status that follows from {@code decision}, for a finding that has failed on this campaign's target. A new
+         * finding stays new, and a worse one keeps its explanation. Only a listed one can be unknown, since the others then count as
+         * not failing.
+         *
+         * @param reference what {@code decision} has compared the finding with
+         * @param isListed whether the campaign's result has the finding, and not only a rerun
+         */
+        public Change applyDecision(String reference, Decision decision, boolean isListed) {
+            Status newStatus = switch (decision.kind()) {
+                case COVERED -> Status.ONGOING;
+                case UNPROVEN -> isListed ? Status.UNKNOWN : Status.ONGOING;
+                case EXCEEDS -> Status.WORSE;
+            };
+            if (status == Status.NEW || status == newStatus) {
+                return this;
+            }
+            return createSuccessor(
+                    newStatus,
+                    finding,
+                    decision.isCovered()
+                            ? "It is no worse than " + reference + "."
+                            : "Compared with " + reference + ", " + decision.clause() + ".",
+                    false);
         }
 
         Change markObsolete(String newExplanation) {

@@ -35,6 +35,17 @@ final class Coverage {
                 : Optional.of("its sample lacks the finding's request");
     }
 
+    /** Returns whether the campaign's options allow each of {@code faults}. Unlike {@link #findExclusion}, it holds for subsets too. */
+    boolean canInject(FaultSet faults) {
+        return findExclusion(faults.withAll(FaultSet.parse(options.filter().given())))
+                .isEmpty();
+    }
+
+    /** Returns the size of {@code faults} without the given ones. */
+    int countFaults(FaultSet faults) {
+        return options.filter().removeGivenFaults(faults).size();
+    }
+
     /** Returns why the campaign's options forbid injecting {@code faults}. */
     Optional<String> findExclusion(FaultSet runFaults) {
         if (!runFaults.getIds().containsAll(options.filter().given())) {

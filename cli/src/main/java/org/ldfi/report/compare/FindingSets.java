@@ -88,12 +88,24 @@ public final class FindingSets {
         return sets.stream().limit(limit).toList();
     }
 
-    /** Returns a smallest set in scope that contains no set of {@code covering}, by the {@linkplain #toKey keys} of the faults. */
-    Optional<FaultSet> findUncoveredSet(FindingSets covering, Predicate<FaultSet> isInScope) {
+    List<Fault> getFaults() {
+        return diagram.getFaults();
+    }
+
+    boolean isEmpty() {
+        return diagram.countSets() == 0;
+    }
+
+    /** @param isInScope must accept every subset of a set that it accepts */
+    Optional<FaultSet> findSmallestSet(Predicate<FaultSet> isInScope) {
+        return findUncoveredSet(new FindingSets(FailingSetDiagram.NO_SETS), Fault::getId, isInScope);
+    }
+
+    /** Returns a smallest set in scope that contains no set of {@code covering}, by the keys of the faults. */
+    Optional<FaultSet> findUncoveredSet(
+            FindingSets covering, Function<Fault, String> keyFunction, Predicate<FaultSet> isInScope) {
         return UncoveredSetSearch.findSmallestSet(
-                KeyedSets.of(subtractSets(covering), FindingSets::toKey),
-                KeyedSets.of(covering.diagram, FindingSets::toKey),
-                isInScope);
+                KeyedSets.of(diagram, keyFunction), KeyedSets.of(covering.diagram, keyFunction), isInScope);
     }
 
     /**
@@ -102,16 +114,16 @@ public final class FindingSets {
      */
     Optional<FaultSet> findUncoveredAttempts(FindingSets covering, Predicate<FaultSet> isInScope) {
         return UncoveredSetSearch.findSmallestSet(
-                KeyedSets.of(subtractSets(covering), createRankedKeys()),
+                KeyedSets.of(subtractSets(covering).diagram, createRankedKeys()),
                 KeyedSets.of(covering.diagram, covering.createRankedKeys()),
                 isInScope);
     }
 
-    private FailingSetDiagram subtractSets(FindingSets removed) {
+    FindingSets subtractSets(FindingSets removed) {
         DiagramBuilder builder = new DiagramBuilder();
         builder.addDiagram(diagram);
         builder.removeDiagram(removed.diagram);
-        return builder.build();
+        return new FindingSets(builder.build());
     }
 
     private Function<Fault, String> createRankedKeys() {

@@ -4,32 +4,34 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.ldfi.model.FaultSet;
 import org.ldfi.report.compare.Comparison.Change;
 import org.ldfi.report.compare.Comparison.Status;
-import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.solver.SearchOptions;
 
 /** Corrects, by fault sets and symptoms, the statuses that {@link CampaignComparer} derives from ids. */
 public final class ProfileComparer {
-    private final CampaignProfiles profiles;
+    private final FindingJudge judge;
     private final List<FindingProfile> earlierProfiles;
     private final Predicate<FaultSet> isInBaselineScope;
 
-    public ProfileComparer(CampaignDirectory baseline, CampaignProfiles profiles) {
-        this.profiles = profiles;
-        this.earlierProfiles = listComparableFindings(Comparison.createPending(baseline)).stream()
-                .map(new CampaignProfiles(baseline)::createProfile)
+    public ProfileComparer(CampaignProfiles baseline, FindingJudge judge) {
+        this.judge = judge;
+        this.earlierProfiles = listComparableFindings(Comparison.createPending(baseline.getDirectory())).stream()
+                .map(baseline::createProfile)
                 .toList();
-        SearchOptions options = baseline.readManifest().options();
-        Coverage coverage = new Coverage(baseline.readResult(), options);
-        this.isInBaselineScope =
-                faults -> options.filter().removeGivenFaults(faults).size() <= options.maxFaults()
-                        && coverage.findExclusion(faults).isEmpty();
+        SearchOptions options = baseline.getOptions();
+        Coverage coverage = new Coverage(baseline.getResult(), options);
+        boolean hasGivenFaults = judge.getProfiles()
+                .getOptions()
+                .filter()
+                .given()
+                .containsAll(options.filter().given());
+        this.isInBaselineScope = faults ->
+                hasGivenFaults && coverage.countFaults(faults) <= options.maxFaults() && coverage.canInject(faults);
     }
 
     /** Returns the findings of {@code pending} but those of releases before 0.4.0, which named calls and causes differently. */
@@ -44,6 +46,7 @@ public final class ProfileComparer {
         Map<String, Change> changesById = new LinkedHashMap<>();
         comparison.changes().forEach(change -> changesById.put(change.finding().id(), change));
         Set<String> renamedIds = new HashSet<>();
+        CampaignProfiles profiles = judge.getProfiles();
         for (Change change : comparison.changes()) {
             if (!change.status().isFailing()) {
                 continue;
@@ -54,11 +57,14 @@ public final class ProfileComparer {
                             || change.inheritedIds().contains(earlier.id()))
                     .toList();
             List<FindingProfile> renamed = profiles.selectRenamedProfiles(finding, earlierProfiles);
-            Optional<String> excess =
-                    profiles.findExcess(finding, own, renamed, own.isEmpty() ? faults -> true : isInBaselineScope);
+            Decision decision = judge.compareProfiles(
+                    finding,
+                    new FindingJudge.Reference(
+                            own, renamed, false, own.isEmpty() ? faults -> true : isInBaselineScope));
             if (change.status() != Status.NEW && !own.isEmpty()) {
-                excess.ifPresent(clause -> changesById.put(finding.id(), change.markWorse("the baseline", clause)));
-            } else if (change.status() == Status.NEW && excess.isEmpty()) {
+                boolean isListed = profiles.getResult().findings().contains(finding);
+                changesById.put(finding.id(), change.applyDecision("the baseline", decision, isListed));
+            } else if (change.status() == Status.NEW && decision.isCovered()) {
                 String earlierId = renamed.get(0).id();
                 renamed.forEach(earlier -> renamedIds.add(earlier.id()));
                 changesById.put(

@@ -8,15 +8,11 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
-import org.ldfi.model.Outcome;
-import org.ldfi.model.Request;
 import org.ldfi.report.compare.Comparison.Rerun;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StopReason;
-import org.ldfi.report.store.StoreJson;
 import org.ldfi.solver.SearchOptions;
 
 /**
@@ -51,16 +47,6 @@ final class RerunTable {
                 .filter(acceptance -> !acceptance.isExpired(LocalDate.now(ZoneOffset.UTC)))
                 .map(Acceptance::id)
                 .collect(Collectors.toSet());
-    }
-
-    /** Returns the id whose acceptance declares {@code request} obsolete. */
-    static String computeRequestId(Request request) {
-        return new Cause(
-                        Outcome.VIOLATION,
-                        "",
-                        "obsolete request",
-                        StoreJson.MAPPER.writeValueAsString(request.attributes()))
-                .computeId();
     }
 
     void collectEvidence(List<Experiment> experiments, Rerunner rerunner) {
@@ -118,7 +104,7 @@ final class RerunTable {
     /** A request that fails without faults may be obsolete or newly broken, so only the user can declare it obsolete. */
     boolean hasObsoleteRequest(Experiment experiment) {
         return !options.requests().contains(experiment.request())
-                && (acceptedIds.contains(computeRequestId(experiment.request()))
+                && (acceptedIds.contains(Acceptance.computeRequestId(experiment.request()))
                         || findReruns(experiment).stream()
                                 .anyMatch(rerun ->
                                         rerun.isProblem() && rerun.reason().contains(MISSING_ATTRIBUTE_TEXT)));

@@ -6,6 +6,8 @@ import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.ldfi.lineage.ClientResult;
 import org.ldfi.model.Credentials;
 import org.ldfi.model.Request;
@@ -29,11 +31,13 @@ final class SymptomText {
 
     private SymptomText() {}
 
-    /** Returns {@code text} with each varying token masked. Counts and statuses stay, unless the request has them as attributes. */
+    /** Returns {@code text} with each varying token masked. Counts and statuses stay, even if an attribute other than a credential is equal. */
     static String maskText(String text, Request request) {
         String masked = Credentials.replaceValues(text, value -> MASK);
-        for (String value : request.attributes().values()) {
-            if (!value.isBlank()) {
+        for (Map.Entry<String, String> attribute : request.attributes().entrySet()) {
+            String value = attribute.getValue();
+            if (!value.isBlank()
+                    && (!SMALL_NUMBER.matcher(value).matches() || Credentials.isCredentialName(attribute.getKey()))) {
                 masked = masked.replaceAll("(?i)(?<!\\w)" + Pattern.quote(value) + "(?!\\w)", MASK);
             }
         }
@@ -59,14 +63,38 @@ final class SymptomText {
         return SMALL_NUMBER.matcher(maskedText).replaceAll(MASK);
     }
 
+    static boolean hasCount(String maskedText) {
+        return SMALL_NUMBER.matcher(maskedText).find();
+    }
+
+    static boolean hasSameTemplate(String firstMaskedText, String secondMaskedText) {
+        return toTemplate(firstMaskedText).equals(toTemplate(secondMaskedText));
+    }
+
+    /** Returns whether two masked texts have one template, and equal numbers wherever {@code known} has one. */
+    static boolean matchesCounts(String known, String text) {
+        return hasSameTemplate(known, text) && maskDifferences(known, text).equals(known);
+    }
+
+    /** Masks each segment of {@code maskedText} in which {@code other}, which has the same template, differs. */
+    static String maskDifferences(String maskedText, String other) {
+        List<String> segments = splitSegments(maskedText);
+        List<String> otherSegments = splitSegments(other);
+        return IntStream.range(0, segments.size())
+                .mapToObj(index -> segments.get(index).equals(otherSegments.get(index))
+                        ? segments.get(index)
+                        : toTemplate(segments.get(index)))
+                .collect(Collectors.joining());
+    }
+
     /** Splits masked text. Texts with one template have equally many segments. */
-    static List<String> splitSegments(String maskedText) {
+    private static List<String> splitSegments(String maskedText) {
         return SEGMENT.matcher(maskedText).results().map(MatchResult::group).toList();
     }
 
     /** Returns a digest of the attributes of {@code request} that are not credentials. */
     static String computeRequestDigest(Request request) {
-        return RerunTable.computeRequestId(new Request(maskCredentials(request)));
+        return Acceptance.computeRequestId(new Request(maskCredentials(request)));
     }
 
     /** Returns the attributes of {@code request}, with each credential masked. */

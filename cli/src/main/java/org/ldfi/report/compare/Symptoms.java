@@ -1,25 +1,24 @@
 package org.ldfi.report.compare;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
 import org.ldfi.report.diagnosis.Diagnosis;
+import org.ldfi.report.store.OptionalKey;
 
 /**
  * What the runs of a finding showed beyond its cause. All text is {@linkplain SymptomText masked}.
  *
  * @param example the run of the finding's own fault set
- * @param runs the runs of its smallest sets
+ * @param runs runs of its smallest sets, if the reason has a count
  * @param calls null if {@code example} has no trace
  */
 public record Symptoms(
@@ -29,17 +28,32 @@ public record Symptoms(
     private static final Pattern SERVER_ERROR =
             Pattern.compile("(?is).* -> .*(?:5\\d\\d|error|unavailable|internal).*");
 
-    /** @param faults the {@linkplain FindingSets#toKey keys} of the run's faults */
-    public record Run(String faults, String requestDigest, String reason) {
-        static Run of(FaultSet faults, Request request, String reason) {
+    /** An experiment with the {@linkplain RequestKeys key} of its request. */
+    public record StoredExperiment(long seed, String requestKey, FaultSet faults) {}
+
+    /**
+     * @param faults the {@linkplain FindingSets#toKey keys} of the run's faults
+     * @param experiment null if a release before 0.7.0 has stored the run
+     */
+    public record Run(
+            String faults,
+            String requestDigest,
+            String reason,
+            @OptionalKey @Nullable StoredExperiment experiment) {
+        static Run of(StoredExperiment experiment, String maskedReason) {
             return new Run(
-                    FindingSets.toKey(faults),
-                    SymptomText.computeRequestDigest(request),
-                    SymptomText.maskText(reason, request));
+                    FindingSets.toKey(experiment.faults()),
+                    RequestKeys.getDigest(experiment.requestKey()),
+                    maskedReason,
+                    experiment);
+        }
+
+        String getRequestKey() {
+            return experiment == null ? requestDigest : experiment.requestKey();
         }
 
         boolean hasSameTemplate(Run other) {
-            return SymptomText.toTemplate(reason).equals(SymptomText.toTemplate(other.reason));
+            return SymptomText.hasSameTemplate(reason, other.reason);
         }
 
         boolean hasSameRequest(Run other) {
@@ -53,6 +67,14 @@ public record Symptoms(
             Calls calls = new Calls(new TreeSet<>());
             calls.collectCalls(root, request);
             return calls;
+        }
+
+        /** Returns a clause on a call that {@code isCompared} accepts and {@code known} lacks. */
+        Optional<String> findNewCall(Calls known, Predicate<String> isCompared) {
+            return failedWithoutFault.stream()
+                    .filter(isCompared.and(call -> !known.failedWithoutFault.contains(call)))
+                    .findFirst()
+                    .map(call -> "another call fails without a fault: " + call);
         }
 
         /** Returns whether a fault or a collected call at or below {@code node} can explain the result of its parent. */
@@ -79,56 +101,28 @@ public record Symptoms(
         }
     }
 
+    Stream<Run> streamRuns() {
+        return Stream.concat(Stream.of(example), runs.stream()).distinct();
+    }
+
+    /** Returns the runs whose reason has a count or a status. */
+    List<Run> listCountingRuns() {
+        return streamRuns().filter(run -> SymptomText.hasCount(run.reason)).toList();
+    }
+
     /**
-     * Returns a clause on a symptom that {@code known} lacks.
+     * Returns a clause on a failed call that {@code known} lacks, if the examples may be different experiments.
      *
      * @param isRealServices whether traces of different fault sets are compared too
      */
-    Optional<String> findNewSymptom(Symptoms known, boolean isRealServices) {
-        return runs.stream()
-                .flatMap(run -> known.findOtherNumber(run).stream())
-                .findFirst()
-                .or(() -> isRealServices || example.faults.equals(known.example.faults)
-                        ? findNewCall(known)
-                        : Optional.empty())
-                .or(() -> faultedCalls.findNewCall(known.faultedCalls, example.hasSameRequest(known.example)));
-    }
-
-    /** A number counts only if it is equal in all of these runs, and they include the request of {@code run} or several others. */
-    private Optional<String> findOtherNumber(Run run) {
-        List<Run> peers = runs.stream().filter(run::hasSameTemplate).toList();
-        if (peers.stream().noneMatch(peer -> peer.faults.equals(run.faults))
-                || (peers.stream().noneMatch(run::hasSameRequest)
-                        && peers.stream().allMatch(peers.get(0)::hasSameRequest))) {
+    Optional<String> findNewCall(Symptoms known, boolean isRealServices) {
+        boolean hasSameFaults = example.faults.equals(known.example.faults);
+        if (calls == null || known.calls == null || !(isRealServices || hasSameFaults)) {
             return Optional.empty();
         }
-        List<String> segments = SymptomText.splitSegments(run.reason);
-        List<List<String>> peerSegments = peers.stream()
-                .map(peer -> SymptomText.splitSegments(peer.reason))
-                .toList();
-        boolean hasOtherNumber = IntStream.range(0, segments.size()).anyMatch(index -> {
-            Set<String> values =
-                    peerSegments.stream().map(peer -> peer.get(index)).collect(Collectors.toCollection(HashSet::new));
-            return values.size() == 1 && values.add(segments.get(index)) && !values.contains(SymptomText.MASK);
-        });
-        return hasOtherNumber
-                ? Optional.of("it fails with '" + run.reason + "' instead of '" + peers.get(0).reason + "'")
-                : Optional.empty();
-    }
-
-    private Optional<String> findNewCall(Symptoms known) {
-        Calls knownCalls = known.calls;
-        if (calls == null || knownCalls == null) {
-            return Optional.empty();
-        }
-        boolean isSameRequest = example.hasSameRequest(known.example);
-        for (String call : calls.failedWithoutFault) {
-            if (!knownCalls.failedWithoutFault.contains(call)
-                    && ((isSameRequest && example.faults.equals(known.example.faults))
-                            || SERVER_ERROR.matcher(call).matches())) {
-                return Optional.of("another call fails without a fault: " + call);
-            }
-        }
-        return Optional.empty();
+        return calls.findNewCall(
+                known.calls,
+                call -> (hasSameFaults && example.hasSameRequest(known.example))
+                        || SERVER_ERROR.matcher(call).matches());
     }
 }

@@ -101,8 +101,8 @@ public final class FindingText {
             return "";
         }
         if (!entry.excess().isEmpty()) {
-            return "not accepted: worse than the entry " + acceptance.id() + " (owner " + acceptance.owner()
-                    + ") covers: " + entry.excess();
+            return "not accepted: " + (entry.unproven() ? "possibly " : "") + "worse than the entry " + acceptance.id()
+                    + " (owner " + acceptance.owner() + ") covers: " + entry.excess();
         }
         FindingRecord finding = entry.finding();
         String faultFreeId = Acceptance.computeFaultFreeId(finding);

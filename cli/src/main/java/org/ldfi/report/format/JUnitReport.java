@@ -161,7 +161,7 @@ public final class JUnitReport {
         addTestCase(
                 suite,
                 absent,
-                absent.change().rerunMissing() ? "error" : "failure",
+                absent.change().rerunMissing() || absent.unproven() ? "error" : "failure",
                 absent.change().explanation() + "\nFaults: " + absent.finding().faults() + "\n" + absent.replay());
     }
 
@@ -170,7 +170,7 @@ public final class JUnitReport {
         addTestCase(
                 suite,
                 entry,
-                "failure",
+                entry.unproven() ? "error" : "failure",
                 FindingText.describeWorsening(entry)
                                 .map(text -> "worse: " + text + "\n\n")
                                 .orElse("") + details + "\n\n" + FindingText.describeProblem(problem) + "\n"

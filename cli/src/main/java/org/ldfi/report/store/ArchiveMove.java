@@ -26,7 +26,8 @@ enum ArchiveMove {
             CampaignDirectory.CHECKSUMS_FILE,
             CampaignDirectory.DIAGNOSES_FILE,
             CampaignDirectory.COMPARISON_FILE,
-            CampaignDirectory.ACCEPTANCES_FILE);
+            CampaignDirectory.ACCEPTANCES_FILE,
+            CampaignDirectory.PIN_EVIDENCE_FILE);
 
     private final String stagingName;
 

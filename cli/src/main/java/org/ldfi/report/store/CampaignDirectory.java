@@ -39,6 +39,7 @@ public final class CampaignDirectory {
     public static final String DIAGNOSES_FILE = "diagnoses.json";
     public static final String COMPARISON_FILE = "comparison.json";
     public static final String ACCEPTANCES_FILE = "acceptances.json";
+    public static final String PIN_EVIDENCE_FILE = "pin-evidence.json";
 
     static final List<String> REPORT_FILES = List.of(JUNIT_FILE, MARKDOWN_FILE, HTML_FILE, PROBLEMS_FILE);
 

@@ -93,7 +93,19 @@ class UpgradedNightsTest {
         Run third = runNight("third", MESH, "--baseline", second.path());
 
         assertNight(second, ExitCode.INCOMPLETE, "0 new, 1 ongoing");
-        assertNight(third, ExitCode.OK, "0 new, 2 ongoing, 0 unknown, 0 resolved");
+        // The entry selects both findings. The incomplete night has pinned it, so their further sets are unproven.
+        assertNight(third, ExitCode.INCOMPLETE, "0 new, 0 ongoing, 2 unknown, 0 resolved");
+        execute(
+                        "accept",
+                        third.path(),
+                        STORED_ID,
+                        "--accepted",
+                        campaigns.root().resolve("accepted.yaml"))
+                .assertExitCode(ExitCode.OK);
+        assertNight(
+                runNight("fourth", MESH, "--baseline", third.path()),
+                ExitCode.OK,
+                "0 new, 2 ongoing, 0 unknown, 0 resolved");
     }
 
     @Test

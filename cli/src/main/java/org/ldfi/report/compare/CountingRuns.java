@@ -1,0 +1,162 @@
+package org.ldfi.report.compare;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Outcome;
+import org.ldfi.model.Request;
+import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.FindingRecord;
+import org.ldfi.solver.FailingSet;
+import org.ldfi.solver.diagram.SetLabel;
+
+/** The runs of a campaign whose reason has a count or a status. It selects those that a finding's profile stores. */
+final class CountingRuns {
+    private static final int MAX_SET_COUNT = 64;
+    private static final int MAX_EMULATED_RUN_COUNT = 64;
+    private static final int MAX_RUN_COUNT = 16;
+    private static final Comparator<Experiment> EXPERIMENT_ORDER = Comparator.comparing(Experiment::faults)
+            .thenComparingLong(Experiment::seed)
+            .thenComparing(experiment -> experiment.request().attributes().toString());
+
+    private final CampaignDirectory directory;
+    private final TargetFacts target;
+    private final RequestKeys requestKeys;
+    private @Nullable Map<Experiment, String> reasonsByExperiment;
+
+    CountingRuns(CampaignDirectory directory, TargetFacts target, RequestKeys requestKeys) {
+        this.directory = directory;
+        this.target = target;
+        this.requestKeys = requestKeys;
+    }
+
+    Symptoms.Run createRun(Experiment experiment, String reason) {
+        return Symptoms.Run.of(
+                new Symptoms.StoredExperiment(
+                        experiment.seed(), requestKeys.computeKey(experiment.request()), experiment.faults()),
+                maskReason(experiment, reason));
+    }
+
+    /** The reasons of a mesh hold no attribute. */
+    String maskReason(Experiment experiment, String reason) {
+        return SymptomText.maskText(reason, target.isEmulated() ? Request.EMPTY : experiment.request());
+    }
+
+    /** Returns the reason with which {@code experiment} has failed in the campaign, if it has a digit. A mesh is quicker to run again. */
+    Optional<String> findReason(Experiment experiment) {
+        return target.isEmulated()
+                ? Optional.empty()
+                : Optional.ofNullable(getReasons().get(experiment));
+    }
+
+    private Map<Experiment, String> getReasons() {
+        if (reasonsByExperiment == null) {
+            Map<Experiment, String> reasons = new HashMap<>();
+            directory.forEachExperiment(record -> {
+                if (record.outcome() != Outcome.PASS && record.reason().chars().anyMatch(Character::isDigit)) {
+                    reasons.put(record.toExperiment(), record.reason());
+                }
+            });
+            reasonsByExperiment = reasons;
+        }
+        return reasonsByExperiment;
+    }
+
+    /** On a mesh it runs predicted sets too, for the requests with {@code requestIndexes}. Otherwise it selects among the campaign's runs. */
+    List<Symptoms.Run> selectRuns(FindingRecord finding, List<Integer> requestIndexes) {
+        Rerunner emulator = target.emulator();
+        if (emulator == null) {
+            Map<Experiment, String> reasons = getReasons();
+            return selectDiverse(listOwnRuns(finding), MAX_RUN_COUNT, reasons::get).stream()
+                    .map(experiment -> createRun(experiment, reasons.getOrDefault(experiment, "")))
+                    .toList();
+        }
+        List<Experiment> experiments =
+                selectDiverse(listOwnExperiments(finding, requestIndexes), MAX_EMULATED_RUN_COUNT, any -> "");
+        return emulator.rerunExperiments(experiments).stream()
+                .filter(rerun -> rerun.cause() != null)
+                .map(rerun -> createRun(rerun.experiment(), rerun.reason()))
+                .toList();
+    }
+
+    private List<Experiment> listOwnRuns(FindingRecord finding) {
+        Map<FaultSet, List<FailingSet>> setsByFaults =
+                listSmallestSets(finding, null).stream().collect(Collectors.groupingBy(FailingSet::faults));
+        List<Request> requests = directory.readManifest().options().requests();
+        return getReasons().keySet().stream()
+                .filter(run -> setsByFaults.getOrDefault(run.faults(), List.of()).stream()
+                        .anyMatch(set -> set.seed() == run.seed()
+                                && set.requests().stream()
+                                        .mapToObj(requests::get)
+                                        .anyMatch(run.request()::equals)))
+                .toList();
+    }
+
+    private List<Experiment> listOwnExperiments(FindingRecord finding, List<Integer> requestIndexes) {
+        BitSet indexes = new BitSet();
+        requestIndexes.forEach(indexes::set);
+        indexes.set(finding.requestIndex());
+        List<Request> requests = directory.readManifest().options().requests();
+        return listSmallestSets(finding, indexes).stream()
+                .flatMap(set -> set.requests().stream()
+                        .mapToObj(index -> new Experiment(set.seed(), requests.get(index), set.faults())))
+                .toList();
+    }
+
+    /** @param indexes those of the requests to keep; null for all */
+    private List<FailingSet> listSmallestSets(FindingRecord finding, @Nullable BitSet indexes) {
+        List<FailingSet> sets = new ArrayList<>();
+        directory
+                .readFailingSets()
+                .filterLabels(label -> label.findingId().equals(finding.id()))
+                .mapLabels(label -> {
+                    BitSet requests = (BitSet) label.requests().clone();
+                    if (indexes != null) {
+                        requests.and(indexes);
+                    }
+                    return new SetLabel(label.seed(), requests, label.findingId(), false);
+                })
+                .visitSmallestSets(MAX_SET_COUNT, sets::add);
+        return sets;
+    }
+
+    /** Returns up to {@code limit} experiments. It prefers one whose reason, request class or fault keys no selected one has. */
+    private List<Experiment> selectDiverse(
+            List<Experiment> experiments, int limit, Function<Experiment, Object> reasonFunction) {
+        List<Experiment> sorted = experiments.stream().sorted(EXPERIMENT_ORDER).toList();
+        Function<Experiment, Object> classFunction = experiment -> requestKeys.toClass(experiment.request());
+        Function<Experiment, Object> keysFunction = experiment -> FindingSets.toKey(experiment.faults());
+        List<Function<Experiment, Object>> features = List.of(
+                reasonFunction,
+                keysFunction,
+                classFunction,
+                experiment -> List.of(classFunction.apply(experiment), keysFunction.apply(experiment)),
+                Experiment::request,
+                experiment -> experiment);
+        Set<Experiment> selected = new LinkedHashSet<>();
+        for (int index = 0; index < features.size(); index++) {
+            Function<Experiment, Object> feature = features.get(index);
+            // No feature but the last takes more than half of the remaining entries.
+            int end = index == features.size() - 1 ? limit : (selected.size() + limit + 1) / 2;
+            Set<Object> values = selected.stream().map(feature).collect(Collectors.toCollection(HashSet::new));
+            for (int next = 0; next < sorted.size() && selected.size() < end; next++) {
+                if (values.add(feature.apply(sorted.get(next)))) {
+                    selected.add(sorted.get(next));
+                }
+            }
+        }
+        return selected.stream().sorted(EXPERIMENT_ORDER).toList();
+    }
+}

@@ -1,0 +1,190 @@
+package org.ldfi.report.compare;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Request;
+import org.ldfi.report.compare.PinEvidence.TracedRun;
+import org.ldfi.report.compare.Symptoms.Run;
+import org.ldfi.report.compare.Symptoms.StoredExperiment;
+import org.ldfi.report.store.FindingRecord;
+
+/**
+ * Compares the symptoms of one finding with those of known profiles, on the experiments that these store. A deterministic target repeats
+ * their results whatever the campaign's workers, sample or warm start.
+ */
+final class SymptomComparer {
+    /** The sets among which the releases before 0.7.0 chose their runs. */
+    private static final int FORMER_SET_COUNT = 8;
+
+    private static final int MAX_REQUEST_COUNT = 4;
+
+    private final FindingRecord finding;
+    private final CampaignProfiles profiles;
+    private final TargetRuns runs;
+    private final Coverage coverage;
+    private final Symptoms symptoms;
+    private final boolean isEveryRunCompared;
+
+    /** @param isPin whether the exit code depends on the result */
+    SymptomComparer(FindingRecord finding, CampaignProfiles profiles, TargetRuns runs, boolean isPin) {
+        this.finding = finding;
+        this.profiles = profiles;
+        this.runs = runs;
+        coverage = new Coverage(profiles.getResult(), profiles.getOptions());
+        symptoms = profiles.createProfile(finding).symptoms();
+        isEveryRunCompared = profiles.getFacts().isEmulated() || (isPin && !finding.runsOnRealServices());
+    }
+
+    Decision compareSymptoms(FindingProfile known) {
+        Symptoms knownSymptoms = known.symptoms();
+        return compareCounts(known)
+                .combineWith(compareCalls(known))
+                .combineWith(toDecision(symptoms.faultedCalls()
+                        .findNewCall(
+                                knownSymptoms.faultedCalls(),
+                                symptoms.example().hasSameRequest(knownSymptoms.example()))));
+    }
+
+    static Decision toDecision(Optional<String> excess) {
+        return excess.map(Decision::ofExcess).orElse(Decision.COVERED);
+    }
+
+    /** If reruns are costly and not every run is compared, a count that no known run has is the only reason to run anything. */
+    private Decision compareCounts(FindingProfile known) {
+        List<Run> knownRuns = known.symptoms().listCountingRuns();
+        List<String> knownReasons = knownRuns.stream().map(Run::reason).toList();
+        Optional<String> unknownReason = symptoms.streamRuns()
+                .map(Run::reason)
+                .filter(reason -> findOtherCount(knownReasons, reason).isPresent())
+                .findFirst();
+        boolean needsAnswers = isEveryRunCompared || unknownReason.isPresent();
+        List<Run> requiredRuns = !needsAnswers
+                ? List.of()
+                : finding.runsOnRealServices() ? knownRuns.stream().limit(1).toList() : knownRuns;
+        runs.collectAnswers(requiredRuns.stream()
+                .flatMap(run -> listExperiments(known, run).stream())
+                .filter(this::isInScope)
+                .toList());
+        Decision decision = Decision.COVERED;
+        for (Run run : knownRuns) {
+            List<Experiment> experiments = listExperiments(known, run);
+            List<Experiment> inScope =
+                    experiments.stream().filter(this::isInScope).toList();
+            boolean isUnanswered = !inScope.stream().allMatch(runs::hasAnswer);
+            if (experiments.isEmpty() || inScope.stream().anyMatch(runs::hasFailedRequest)) {
+                decision = decision.combineWith(unknownReason
+                        .map(reason -> Decision.ofMissingProof("it fails with '" + reason
+                                + "', and the request that failed with '" + run.reason() + "' cannot run again"))
+                        .orElse(Decision.COVERED));
+            } else if (!isUnanswered) {
+                // A count of real services may vary, so that of any known run is no excess.
+                decision = decision.combineWith(
+                        compareRuns(inScope, finding.runsOnRealServices() ? knownReasons : List.of(run.reason())));
+            } else if (requiredRuns.contains(run)) {
+                decision = decision.combineWith(Decision.ofMissingProof(
+                        "no rerun gave an answer for the run that failed with '" + run.reason() + "'"));
+            }
+        }
+        return decision;
+    }
+
+    /** One of {@code candidates} is the known run, so they exceed it only if none has the counts of one of {@code knownReasons}. */
+    Decision compareRuns(List<Experiment> candidates, List<String> knownReasons) {
+        Optional<String> excess = Optional.empty();
+        for (Experiment candidate : candidates) {
+            Optional<String> reason = runs.listReasons(candidate).stream()
+                    .filter(text -> knownReasons.stream().anyMatch(known -> SymptomText.hasSameTemplate(known, text)))
+                    .findFirst();
+            if (reason.isPresent()) {
+                excess = findOtherCount(knownReasons, reason.get())
+                        .filter(clause -> isRepeatable(candidate, reason.get(), knownReasons));
+                if (excess.isEmpty()) {
+                    return Decision.COVERED;
+                }
+            }
+        }
+        return toDecision(excess);
+    }
+
+    /** On real services, a number that differs between two runs of {@code experiment} is masked. */
+    private boolean isRepeatable(Experiment experiment, String reason, List<String> knownReasons) {
+        if (!finding.runsOnRealServices()) {
+            return true;
+        }
+        runs.repeatFailure(experiment);
+        String stableReason = runs.listReasons(experiment).stream()
+                .filter(other -> SymptomText.hasSameTemplate(reason, other))
+                .reduce(reason, SymptomText::maskDifferences);
+        return stableReason.equals(reason)
+                || knownReasons.stream().noneMatch(known -> SymptomText.matchesCounts(stableReason, known));
+    }
+
+    /** Returns a clause if some of {@code knownReasons} have the template of {@code reason}, and none has its counts. */
+    private static Optional<String> findOtherCount(List<String> knownReasons, String reason) {
+        return knownReasons.stream().anyMatch(known -> SymptomText.matchesCounts(known, reason))
+                ? Optional.empty()
+                : knownReasons.stream()
+                        .filter(known -> SymptomText.hasSameTemplate(known, reason))
+                        .findFirst()
+                        .map(known -> "it fails with '" + reason + "' instead of '" + known + "'");
+    }
+
+    private boolean isInScope(Experiment experiment) {
+        return coverage.findExclusion(experiment.faults()).isEmpty();
+    }
+
+    /** Returns the experiments that {@code run} may stand for. The releases before 0.7.0 stored neither its seed nor its fault ids. */
+    private List<Experiment> listExperiments(FindingProfile known, Run run) {
+        StoredExperiment stored = run.experiment();
+        List<FaultSet> sets = stored != null
+                ? List.of(stored.faults())
+                : known.sets().listSmallestSets(FORMER_SET_COUNT).stream()
+                        .filter(set -> FindingSets.toKey(set).equals(run.faults()))
+                        .toList();
+        List<Long> seeds = stored != null
+                ? List.of(stored.seed())
+                : Stream.concat(Stream.of(known.seed()), profiles.getOptions().seeds().stream())
+                        .distinct()
+                        .toList();
+        List<Request> requests = runs.resolveRequests(run.getRequestKey());
+        return requests.stream()
+                .limit(MAX_REQUEST_COUNT)
+                .flatMap(request ->
+                        seeds.stream().flatMap(seed -> sets.stream().map(set -> new Experiment(seed, request, set))))
+                .toList();
+    }
+
+    /** If the known example does not show the finding any more, the two examples are compared as far as different experiments can be. */
+    private Decision compareCalls(FindingProfile known) {
+        Symptoms.Calls knownCalls = known.symptoms().calls();
+        Run example = known.symptoms().example();
+        Optional<String> excess = symptoms.findNewCall(known.symptoms(), finding.runsOnRealServices());
+        if (knownCalls == null
+                || finding.runsOnRealServices()
+                || example.experiment() == null
+                || (symptoms.calls() != null
+                        && example.experiment().equals(symptoms.example().experiment()))
+                || !(isEveryRunCompared || excess.isPresent())) {
+            return toDecision(excess);
+        }
+        List<Experiment> experiments = listExperiments(known, example);
+        if (!experiments.stream().allMatch(this::isInScope)) {
+            return Decision.COVERED;
+        }
+        List<TracedRun> tracedRuns = experiments.stream()
+                .flatMap(experiment -> runs.traceExperiment(finding, experiment).stream())
+                .toList();
+        if (tracedRuns.isEmpty()) {
+            return excess.map(clause -> Decision.ofMissingProof(clause + ", and the known run has no new trace"))
+                    .orElse(Decision.COVERED);
+        }
+        return tracedRuns.stream()
+                .flatMap(run -> Stream.ofNullable(run.calls()))
+                .map(calls -> toDecision(calls.findNewCall(knownCalls, call -> true)))
+                .reduce((first, second) -> first.isCovered() ? first : second)
+                .orElse(toDecision(excess));
+    }
+}

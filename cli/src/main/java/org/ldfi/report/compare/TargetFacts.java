@@ -1,0 +1,25 @@
+package org.ldfi.report.compare;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.report.store.PartKey;
+import org.ldfi.report.trace.CallSite;
+
+/**
+ * What the profiles of a campaign need to know about its target.
+ *
+ * @param modelCalls the calls of a mesh; empty for another target
+ * @param testedValues by attribute, the values that the conditions of a mesh list; empty for another target
+ * @param emulator runs experiments on a mesh; null for another target
+ */
+public record TargetFacts(
+        PartKey part,
+        List<CallSite> modelCalls,
+        Map<String, Set<String>> testedValues,
+        @Nullable Rerunner emulator) {
+    boolean isEmulated() {
+        return emulator != null;
+    }
+}

@@ -1,0 +1,232 @@
+package org.ldfi.cli.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.cli.report.Campaigns.execute;
+import static org.ldfi.cli.report.Campaigns.replaceOnce;
+import static org.ldfi.cli.report.Nights.assertNight;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.report.Campaigns.Run;
+import org.ldfi.report.store.StoreJson;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The counts and failed calls of an accepted finding are compared on the pinned experiments, whichever experiments a night runs. */
+@Timeout(240)
+class PinnedCountsTest {
+    private static final String MESH = """
+            version: 2
+            entry: {call: orders.create, timeout_ms: 500}
+            expect: {counters: {charges: {max: 1}}}
+            scopes:
+              responses: {max_faults: 1, include: ['drop-response:*/bank.pay@*']}
+            services:
+              orders: {endpoints: {create: {steps: [{call: bank.pay, attempts: 2, timeout_ms: 100}]}}}
+              bank:
+                endpoints:
+                  pay:
+                    steps:
+                      - {increment: charges, name: charge}
+            """;
+    private static final String FEE_STEP = "{increment: charges, name: fee, when: {counter: charges, at_least: 2}}";
+    private static final String TRIPLE_MESH = MESH + "          - " + FEE_STEP + "\n";
+    private static final String FILM = "{'item': 'film', 'page': '2'}";
+    private static final String EPISODE = "{'item': 'episode', 'page': '2'}";
+    private static final String PROGRAM = """
+            from ldfi_plain import Promises, serve_handlers
+
+            def run_client(context):
+                if context.call_instance("pay", "bank.0", 50) == "ok":
+                    return "pass"
+                return f"charged {%d if context.message['item'] == 'film' else 5} times"
+
+            serve_handlers({"client": run_client, "bank": lambda context: "ok"}, promises=Promises())
+            """;
+
+    private Nights nights;
+
+    @BeforeEach
+    void createNights(@TempDir Path root) {
+        nights = new Nights(root);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {EPISODE + "\n" + FILM, "{'item': 'book'}"})
+    void otherFirstRequestHidesNoCount(String requests) {
+        Run monday = nights.runMesh(MESH, nights.createRequestsOption(FILM, EPISODE));
+        nights.acceptFindings(monday.path());
+        String sample = nights.createRequestsOption(requests);
+
+        assertNight(nights.runMesh(MESH, sample, "--baseline", monday.path()), ExitCode.OK, "1 ongoing");
+        Run worse = nights.runMesh(TRIPLE_MESH, sample, "--baseline", monday.path());
+
+        assertNight(worse, ExitCode.FINDINGS, "1 worse", "charges is 3");
+        assertNight(nights.runMesh(TRIPLE_MESH, sample), ExitCode.FINDINGS, "charges is 3");
+        execute("compare", monday.path(), worse.path()).assertExitCode(ExitCode.FINDINGS);
+        nights.acceptFindings(worse.path());
+        assertNight(nights.runMesh(TRIPLE_MESH, sample, "--baseline", monday.path()), ExitCode.OK, "1 ongoing");
+    }
+
+    @Test
+    void countThatGrowsOnlyForAPinnedAttributeValueIsWorse() {
+        nights.acceptFindings(
+                nights.runMesh(MESH, nights.createRequestsOption(FILM, EPISODE)).path());
+        String mesh = MESH + "          - {when: {attribute: item, in: [episode]}, parallel: [" + FEE_STEP + "]}\n";
+
+        assertNight(
+                nights.runMesh(mesh, nights.createRequestsOption("{'item': 'book'}")),
+                ExitCode.FINDINGS,
+                "charges is 3");
+    }
+
+    @Test
+    void countOfASetWithOtherFaultIdsIsCompared() {
+        nights.acceptFindings(nights.runMesh(MESH).path());
+        String[] rename = {"{call: orders.create,", "{call: orders.create, name: order,"};
+
+        assertNight(nights.runMesh(replaceOnce(MESH, rename[0], rename[1])), ExitCode.OK);
+        assertNight(nights.runMesh(replaceOnce(TRIPLE_MESH, rename[0], rename[1])), ExitCode.FINDINGS, "charges is 3");
+    }
+
+    @Test
+    void pinOfAnotherFlowExcusesNoCount() {
+        String flows = """
+                flows:
+                  buy: {entry: {call: orders.create}, expect: {counters: {charges: {max: 1}}}, requests: [{item: film}]}
+                  rent: {entry: {call: orders.create}, expect: {counters: {charges: {max: 1}}}, requests: [{item: episode}]}
+                """;
+        String entry = MESH.substring(MESH.indexOf("entry"), MESH.indexOf("scopes"));
+        Run monday = nights.runMesh(replaceOnce(MESH, entry, flows));
+        nights.acceptFindings(monday.path().resolve("parts/buy.responses"));
+
+        assertNight(nights.runMesh(replaceOnce(MESH, entry, flows), "--flow=rent"), ExitCode.FINDINGS, "the flow rent");
+        nights.acceptFindings(monday.path());
+        assertNight(nights.runMesh(replaceOnce(MESH, entry, flows), "--baseline", monday.path()), ExitCode.OK);
+        assertNight(
+                nights.runMesh(replaceOnce(TRIPLE_MESH, entry, flows), "--baseline", monday.path()), ExitCode.FINDINGS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void otherWorkerCountLeavesAnUnchangedMeshAccepted(boolean hasFormerLockFile) throws IOException {
+        String mesh = """
+                version: 2
+                entry: {name: page, call: web.page, timeout_ms: 5000}
+                expect: {max_attempts: {db: 2}}
+                requests: [{prices: "on", reviews: "off"}, {prices: "off", reviews: "on"}, {prices: "on", reviews: "on"}]
+                services:
+                  web:
+                    endpoints:
+                      page:
+                        steps:
+                          - {name: prices, call: db.get, timeout_ms: 20, attempts: 3, map: {unavailable: ok}, when: {attribute: prices, in: ["on"]}}
+                          - {name: reviews, call: db.get, timeout_ms: 20, attempts: 3, map: {unavailable: ok}, when: {attribute: reviews, in: ["on"]}}
+                  db: {endpoints: {get: {}}}
+                """;
+        Run monday = nights.runMesh(mesh, "--max-faults=1", "--given=outage:db");
+        nights.acceptFindings(monday.path());
+        if (hasFormerLockFile) {
+            revertLockFile();
+        }
+
+        assertNight(
+                nights.runMesh(mesh, "--max-faults=1", "--given=outage:db", "--workers=4", "--baseline", monday.path()),
+                ExitCode.OK,
+                "1 ongoing");
+    }
+
+    @Test
+    void lockFileOfRelease060IsComparedOnItsRequestsOrIsUnproven() throws IOException {
+        nights.acceptFindings(
+                nights.runMesh(MESH, nights.createRequestsOption(FILM, EPISODE)).path());
+        revertLockFile();
+        String otherSample = nights.createRequestsOption("{'item': 'book'}");
+
+        assertNight(nights.runMesh(MESH, otherSample), ExitCode.OK);
+        assertNight(nights.runMesh(TRIPLE_MESH, nights.createRequestsOption(EPISODE, FILM)), ExitCode.FINDINGS);
+        assertNight(nights.runMesh(TRIPLE_MESH, otherSample), ExitCode.INCOMPLETE, "possibly worse");
+    }
+
+    /** Removes the keys that release 0.7.0 has added. */
+    private void revertLockFile() throws IOException {
+        JsonNode lock = StoreJson.MAPPER.readTree(nights.readLockFile());
+        for (String key : "counter_finding_ids experiment part seeds request_keys links started_at".split(" ")) {
+            lock.findParents(key).forEach(parent -> ((ObjectNode) parent).remove(key));
+        }
+        Files.writeString(LockFile.getPath(nights.getAcceptedFile()), lock.toString());
+    }
+
+    @Test
+    void commandRunsThePinnedRequestAgainOnEveryLaterNight() {
+        Run monday = nights.runProgram(PROGRAM.formatted(2), nights.createRequestsOption(FILM), "--max-faults=1");
+        nights.acceptFindings(monday.path());
+        String sample = nights.createRequestsOption(EPISODE);
+
+        Run tuesday = nights.runProgram(PROGRAM.formatted(2), sample, "--max-faults=1", "--baseline", monday.path());
+        Run wednesday = nights.runProgram(PROGRAM.formatted(3), sample, "--max-faults=1", "--baseline", tuesday.path());
+
+        assertNight(tuesday, ExitCode.OK, "1 ongoing");
+        assertNight(wednesday, ExitCode.FINDINGS, "1 worse", "charged 3 times");
+        execute("report", tuesday.path()).assertExitCode(ExitCode.OK);
+        execute("report", wednesday.path()).assertExitCode(ExitCode.FINDINGS);
+    }
+
+    @Test
+    void unpinnedCountIsUnprovenIfThePinnedRequestIsUnknown() {
+        nights.acceptFindings(
+                nights.runProgram(PROGRAM.formatted(2), nights.createRequestsOption(FILM), "--max-faults=1")
+                        .path());
+
+        Run night = nights.runProgram(PROGRAM.formatted(2), nights.createRequestsOption(EPISODE), "--max-faults=1");
+
+        assertNight(night, ExitCode.INCOMPLETE, "possibly worse", "charged 5 times", "ldfi accept");
+        assertThat(night.path().resolve("junit.xml"))
+                .content()
+                .contains("<error")
+                .doesNotContain("<skipped");
+    }
+
+    @Test
+    void brokenFallbackIsComparedOnThePinnedRequest() {
+        String program = """
+                from ldfi_plain import Promises, serve_handlers
+
+                def run_client(context):
+                    if context.call_instance("cache", "cache.0", 50) == "ok":
+                        return "pass"
+                    for name in ["pricing"] + (%s if context.message["item"] == "film" else ["stock"]):
+                        context.call_instance(name, name + ".0", 50)
+                    return "no page"
+
+                serve_handlers({"client": run_client, "cache": lambda _: "ok", "pricing": lambda _: "error", "stock": lambda _: "error"})
+                """;
+        Run monday = nights.runProgram(program.formatted("[]"), nights.createRequestsOption(FILM), "--max-faults=1");
+        nights.acceptFindings(monday.path());
+        Object[] options = {nights.createRequestsOption(EPISODE), "--max-faults=1", "--baseline", monday.path()};
+
+        assertNight(nights.runProgram(program.formatted("[]"), options), ExitCode.OK, "1 ongoing");
+        assertNight(nights.runProgram(program.formatted("['stock']"), options), ExitCode.FINDINGS, "stock -> error");
+    }
+
+    @Test
+    void lockFileHoldsNoAttributeValue() {
+        String sample = nights.createRequestsOption("{'item': 'film', 'pw': 'swordfish', 'email': 'ann@example.com'}");
+
+        nights.acceptFindings(nights.runMesh(MESH, sample).path());
+        nights.acceptFindings(nights.runProgram(PROGRAM.formatted(2), sample, "--max-faults=1")
+                .path());
+
+        assertThat(nights.readLockFile())
+                .contains("charges is 2", "charged 2 times")
+                .doesNotContain("swordfish", "ann@", "film");
+    }
+}
