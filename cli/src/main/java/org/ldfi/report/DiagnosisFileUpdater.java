@@ -21,7 +21,8 @@ import org.ldfi.report.trace.TraceSource;
  */
 final class DiagnosisFileUpdater {
     private static final int MAX_EMULATED_DIAGNOSIS_COUNT = 100;
-    private static final int MAX_REAL_DIAGNOSIS_COUNT = 25;
+    /** A pin takes symptoms from the diagnosis, and {@code ldfi accept} can run only a mesh to get a missing one. */
+    private static final int MAX_REAL_DIAGNOSIS_COUNT = 1_000;
 
     private DiagnosisFileUpdater() {}
 

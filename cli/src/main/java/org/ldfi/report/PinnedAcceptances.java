@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -59,7 +60,7 @@ public final class PinnedAcceptances {
         List<FindingRecord> findings = ProfileComparer.listComparableFindings(pending);
         return findings.isEmpty()
                 ? Map.of()
-                : createPins(createTable(profiles, pending, acceptances), findings, profiles);
+                : createPins(createTable(profiles, pending, acceptances), findings, profiles, Set.of());
     }
 
     /** Returns the pin that {@code ldfi accept} writes for {@code entry}. It does not depend on the other entries. */
@@ -75,14 +76,14 @@ public final class PinnedAcceptances {
                 .toList();
         AcceptanceTable table = createTable(profiles, pending, entries);
         PinEvidence evidence = PinEvidence.read(profiles.getDirectory());
-        return createPin(
-                true,
+        Pin pin = createPin(
                 findings.stream()
                         .filter(finding -> table.listValidAcceptances(finding).contains(entry))
                         .sorted(Comparator.comparing(FindingRecord::id))
                         .toList(),
                 findings,
-                finding -> profiles.createPinnedProfile(finding, evidence));
+                profiles);
+        return new Pin(true, pin.findings().stream().map(evidence::addWitness).toList(), pin.counterFindingIds());
     }
 
     private static AcceptanceTable createTable(
@@ -96,32 +97,29 @@ public final class PinnedAcceptances {
                 LocalDate.MIN);
     }
 
+    /** Returns the pins of the entries whose id is not in {@code pinnedIds}. */
     private static Map<String, Pin> createPins(
-            AcceptanceTable table, List<FindingRecord> findings, CampaignProfiles profiles) {
+            AcceptanceTable table, List<FindingRecord> findings, CampaignProfiles profiles, Set<String> pinnedIds) {
+        Function<FindingRecord, String> toEntryId =
+                finding -> table.listValidAcceptances(finding).get(0).id();
         return findings.stream()
-                .filter(table::isAccepted)
+                .filter(finding -> table.isAccepted(finding) && !pinnedIds.contains(toEntryId.apply(finding)))
                 .collect(Collectors.groupingBy(
-                        finding -> Objects.requireNonNull(table.findAcceptance(finding))
-                                .id(),
+                        toEntryId,
                         Collectors.collectingAndThen(
-                                Collectors.toList(),
-                                pinned -> createPin(false, pinned, findings, profiles::createProfile))));
+                                Collectors.toList(), pinned -> createPin(pinned, findings, profiles))));
     }
 
-    private static Pin createPin(
-            boolean isExplicit,
-            List<FindingRecord> pinned,
-            List<FindingRecord> allFindings,
-            Function<FindingRecord, FindingProfile> profileFunction) {
+    private static Pin createPin(List<FindingRecord> pinned, List<FindingRecord> allFindings, CampaignProfiles profiles) {
         Map<String, String> counterFindingIds = new TreeMap<>();
         pinned.forEach(finding -> ProblemGroups.findCounterFinding(finding, allFindings)
                 .ifPresent(counter -> counterFindingIds.put(finding.id(), counter.id())));
-        return new Pin(isExplicit, pinned.stream().map(profileFunction).toList(), counterFindingIds);
+        return new Pin(false, profiles.createPinnedProfiles(pinned), counterFindingIds);
     }
 
     /** Pins each entry that has no pin yet to the findings that it selects. */
     void addMissingPins(AcceptanceTable table, List<FindingRecord> findings) {
-        createPins(table, findings, judge.getProfiles()).forEach(pinsById::putIfAbsent);
+        pinsById.putAll(createPins(table, findings, judge.getProfiles(), pinsById.keySet()));
     }
 
     Map<String, Pin> getPins() {

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import org.ldfi.report.trace.TraceSource;
 import org.ldfi.mesh.Condition;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.report.compare.CampaignProfiles;
@@ -43,9 +45,11 @@ final class DirectoryProfiles {
                 MeshCalls.listCalls(
                         spec.get(), directory.readManifest().options().requests()),
                 testedValues,
-                experiments -> DirectoryTraces.useSource(
-                        directory,
-                        spec.get(),
-                        source -> new TraceRerunner(source, null).rerunExperiments(experiments)));
+                new TargetFacts.Emulator() {
+                    @Override
+                    public <T> T useSource(Function<TraceSource, T> action) {
+                        return DirectoryTraces.useSource(directory, spec.get(), action);
+                    }
+                });
     }
 }

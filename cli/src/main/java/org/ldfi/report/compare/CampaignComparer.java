@@ -89,9 +89,25 @@ public final class CampaignComparer {
         }
         absentChangesById.keySet().removeAll(presentIds);
         if (!absentChangesById.isEmpty()) {
+            keepIncomparableFindings(RunSettings.read(current.readManifest()));
+        }
+        if (!absentChangesById.isEmpty()) {
             FailingSetDiagram sets = current.readFailingSets();
             sets.countSets((label, size, count) -> failingSetIds.add(label.findingId()));
             absentChangesById.values().forEach(change -> recordMaskingId(change.finding(), sets, options.requests()));
+        }
+    }
+
+    /** Neither a search nor a rerun says anything about a finding of other settings. */
+    private void keepIncomparableFindings(RunSettings settings) {
+        for (Change earlier : List.copyOf(absentChangesById.values())) {
+            Optional.ofNullable(earlier.settings())
+                    .flatMap(known -> known.findMismatch(settings, earlier.finding().faults()))
+                    .ifPresent(clause -> {
+                        absentChangesById.remove(earlier.finding().id());
+                        presentChanges.add(
+                                withStatus(earlier, Status.UNKNOWN, "This campaign does not cover it: " + clause + "."));
+                    });
         }
     }
 

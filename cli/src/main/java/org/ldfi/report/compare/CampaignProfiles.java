@@ -21,6 +21,7 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
 import org.ldfi.report.DiagnosisFile;
+import org.ldfi.report.diagnosis.Diagnoses;
 import org.ldfi.report.diagnosis.Diagnosis;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
@@ -41,6 +42,7 @@ public final class CampaignProfiles {
     private final Supplier<TargetFacts> factsReader;
     private final Map<String, FindingSets> setsById = new HashMap<>();
     private final Map<FindingRecord, FindingProfile> profilesByFinding = new HashMap<>();
+    private final Map<String, Diagnosis> furtherDiagnosesById = new HashMap<>();
     private @Nullable TargetFacts facts;
     private @Nullable Inputs inputs;
 
@@ -114,10 +116,18 @@ public final class CampaignProfiles {
         return inputs;
     }
 
-    /** Returns the profile of {@code finding} with the set of an earlier night that exceeds its pin and still fails, if there is one. */
-    public FindingProfile createPinnedProfile(FindingRecord finding, PinEvidence evidence) {
-        Experiment witness = evidence.witnesses().get(finding.id());
-        return witness == null ? createProfile(finding) : createProfile(finding).withSet(witness.faults());
+    /** Returns the profiles for a pin. On a mesh they have the failed calls also of the findings that the report has not traced. */
+    public List<FindingProfile> createPinnedProfiles(List<FindingRecord> findings) {
+        List<FindingRecord> untraced = findings.stream()
+                .filter(finding -> createProfile(finding).symptoms().calls() == null)
+                .toList();
+        TargetFacts.Emulator emulator = getFacts().emulator();
+        if (emulator != null && !untraced.isEmpty()) {
+            furtherDiagnosesById.putAll(
+                    emulator.useSource(source -> Diagnoses.collectDiagnoses(untraced, List.of(), source, trace -> {})));
+            untraced.forEach(profilesByFinding::remove);
+        }
+        return findings.stream().map(this::createProfile).toList();
     }
 
     /** @param finding one of the campaign's, or one that its comparison carries */
@@ -136,7 +146,7 @@ public final class CampaignProfiles {
                 : Math.max(finding.faults().size() - 1, isSearched ? searchedSize : 0);
         Symptoms.Run example = shared.countingRuns().createRun(finding.toExperiment(), finding.reason());
         Cause cause = finding.cause();
-        Optional<Diagnosis> diagnosis = shared.diagnoses().findDiagnosis(finding);
+        Optional<Diagnosis> diagnosis = Optional.ofNullable(furtherDiagnosesById.get(finding.id())).or(() -> shared.diagnoses().findDiagnosis(finding));
         return new FindingProfile(
                 finding.id(),
                 cause.refine(cause.service(), CommandTables.removeTables(cause), cause.mechanism())

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -66,6 +67,7 @@ public record Comparison(
      * @param obsolete whether the finding's request is no longer in use, so that the next campaign does not inherit the finding
      * @param inheritedIds the other ids that this defect had in the chain of baselines, whose acceptances still cover it
      * @param maskedFinding the record of this defect with the largest set, if {@code finding} has a smaller one; both must be resolved
+     * @param settings those under which {@code finding} failed, if an earlier campaign found it
      */
     public record Change(
             Status status,
@@ -75,9 +77,10 @@ public record Comparison(
             @OptionalKey boolean rerunMissing,
             @OptionalKey boolean obsolete,
             @OptionalKey List<String> inheritedIds,
-            @OptionalKey @Nullable FindingRecord maskedFinding) {
+            @OptionalKey @Nullable FindingRecord maskedFinding,
+@OptionalKey @Nullable RunSettings settings) {
         Change(Status status, FindingRecord finding, Instant firstSeenAt, String explanation) {
-            this(status, finding, firstSeenAt, explanation, false, false, List.of(), null);
+            this(status, finding, firstSeenAt, explanation, false, false, List.of(), null, null);
         }
 
         /** Returns the next status of this defect, whose record is now {@code newFinding}. */
@@ -95,7 +98,15 @@ public record Comparison(
                     isRerunMissing,
                     false,
                     ids,
-                    newFinding.faults().size() < largest.faults().size() ? largest : null);
+                    newFinding.faults().size() < largest.faults().size() ? largest : null,
+                    newStatus.isFailing() ? null : settings);
+        }
+
+        /** Returns this change with {@code defaults} as its settings, unless it has some. */
+        Change withSettings(RunSettings defaults) {
+            return new Change(
+                    status, finding, firstSeenAt, explanation, rerunMissing, obsolete, inheritedIds, maskedFinding,
+                    Objects.requireNonNullElse(settings, defaults));
         }
 
         /**
@@ -126,7 +137,7 @@ public record Comparison(
 
         Change markObsolete(String newExplanation) {
             return new Change(
-                    Status.UNKNOWN, finding, firstSeenAt, newExplanation, false, true, inheritedIds, maskedFinding);
+                    Status.UNKNOWN, finding, firstSeenAt, newExplanation, false, true, inheritedIds, maskedFinding, settings);
         }
 
         /** Returns whether the finding keeps the exit code from 0, unless it is accepted. */
@@ -221,6 +232,10 @@ public record Comparison(
                     earlier == null
                             ? new Change(Status.ONGOING, finding, result.startedAt(), "")
                             : earlier.createSuccessor(Status.ONGOING, finding, "", false));
+        }
+        if (!changesById.isEmpty()) {
+            RunSettings settings = RunSettings.read(baseline.readManifest());
+            changesById.replaceAll((id, change) -> change.withSettings(settings));
         }
         return createPending(
                 baseline.getPath().toString(),

@@ -76,7 +76,7 @@ final class CountingRuns {
 
     /** On a mesh it runs predicted sets too, for the requests with {@code requestIndexes}. Otherwise it selects among the campaign's runs. */
     List<Symptoms.Run> selectRuns(FindingRecord finding, List<Integer> requestIndexes) {
-        Rerunner emulator = target.emulator();
+        TargetFacts.Emulator emulator = target.emulator();
         if (emulator == null) {
             Map<Experiment, String> reasons = getReasons();
             return selectDiverse(listOwnRuns(finding), MAX_RUN_COUNT, reasons::get).stream()
@@ -85,7 +85,7 @@ final class CountingRuns {
         }
         List<Experiment> experiments =
                 selectDiverse(listOwnExperiments(finding, requestIndexes), MAX_EMULATED_RUN_COUNT, any -> "");
-        return emulator.rerunExperiments(experiments).stream()
+        return emulator.useSource(source -> new TraceRerunner(source, null).rerunExperiments(experiments)).stream()
                 .filter(rerun -> rerun.cause() != null)
                 .map(rerun -> createRun(rerun.experiment(), rerun.reason()))
                 .toList();

@@ -62,6 +62,12 @@ public record PinEvidence(
         return directory.getPath().resolve(CampaignDirectory.PIN_EVIDENCE_FILE);
     }
 
+    /** Returns {@code profile} with the set of its witness, so that accepting the finding again covers that too. */
+    public FindingProfile addWitness(FindingProfile profile) {
+        Experiment witness = witnesses.get(profile.id());
+        return witness == null ? profile : profile.withSet(witness.faults());
+    }
+
     void inheritFrom(PinEvidence earlier) {
         earlier.requests.forEach(requests::putIfAbsent);
         earlier.completions.forEach(completions::putIfAbsent);

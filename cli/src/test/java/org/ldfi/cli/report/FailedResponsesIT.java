@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.report.store.CampaignResult;
@@ -76,6 +77,13 @@ class FailedResponsesIT {
     void exitsOfOneServiceUnderTheFaultsOfTwoCallsAreTwoProblems() {
         assertThat(runCampaign("exit-charge").readProblems().get(0).id())
                 .isNotEqualTo(runCampaign("exit-refund").readProblems().get(0).id());
+    }
+
+    @Test
+    @ExpectedFailure
+    void twoBrokenFallbacksOfOneCallAreTwoFindings() {
+        assertThat(runCampaign("fallback-pricing").readResult().findings().get(0).id())
+                .isNotEqualTo(runCampaign("fallback-stock").readResult().findings().get(0).id());
     }
 
     @Test

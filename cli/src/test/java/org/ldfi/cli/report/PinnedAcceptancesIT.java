@@ -11,6 +11,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 
@@ -46,6 +47,18 @@ class PinnedAcceptancesIT {
         assertThat(runSecondNight(
                         "cart!{user}:items", "cart price", "price!{user}:items", "cart price", ExitCode.FINDINGS))
                 .contains("0 new, 1 worse", "user=price");
+    }
+
+    @Test
+    @ExpectedFailure
+    void keyPrefixThatAnAttributeOfAnUnpinnedRequestSelectsIsWorse() {
+        runSecondNight("cart!{user}:items", "cart", "price!{user}:items", "price", ExitCode.FINDINGS);
+    }
+
+    @Test
+    @ExpectedFailure
+    void anotherKeyWithoutAColonIsWorse() {
+        runSecondNight("!keycart keyprice", "alice", "keycart !keyprice", "alice", ExitCode.FINDINGS);
     }
 
     @Test
@@ -96,7 +109,7 @@ class PinnedAcceptancesIT {
     }
 
     private Run runCampaign(String name, String calls, String users, Object... options) {
-        String callee = calls.contains("/") ? "catalog" : calls.contains(":") ? "cache" : "db";
+        String callee = calls.contains("/") ? "catalog" : calls.contains(":") || calls.contains("key") ? "cache" : "db";
         Path file = new Campaigns(servicesDirectory).writeFile("services.yaml", """
                 version: 1
                 late_window_ms: 0

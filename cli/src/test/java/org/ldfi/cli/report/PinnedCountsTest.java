@@ -218,6 +218,29 @@ class PinnedCountsTest {
     }
 
     @Test
+    void brokenFallbackOfTheThirtiethFindingIsCompared() {
+        String program = """
+                from ldfi_plain import serve_handlers
+
+                NAMES = [f"page{first}{second}" for first in "abcdef" for second in "abcde"]
+
+                def run_client(context):
+                    for name in NAMES:
+                        if context.call_instance(name, name + ".0", 50) != "ok":
+                            name == NAMES[-1] and context.call_instance("stock", "stock.0", 50)
+                            return "no page"
+                    return "pass"
+
+                serve_handlers({"client": run_client, "stock": lambda _: "%s", **{name: lambda _: "ok" for name in NAMES}})
+                """;
+        Object[] options = {"--max-faults=1", "--fault-kinds=crash", "--search=whole-run"};
+        Run monday = nights.runProgram(program.formatted("ok"), options);
+        monday.readProblems().forEach(problem -> nights.acceptId(monday.path(), problem.id()));
+
+        assertNight(nights.runProgram(program.formatted("error"), options), ExitCode.FINDINGS, "stock -> error");
+    }
+
+    @Test
     void lockFileHoldsNoAttributeValue() {
         String sample = nights.createRequestsOption("{'item': 'film', 'pw': 'swordfish', 'email': 'ann@example.com'}");
 

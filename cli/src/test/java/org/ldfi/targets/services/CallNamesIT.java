@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.lineage.NameDigests;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Outcome;
@@ -253,6 +254,12 @@ class CallNamesIT extends HttpTargetTestBase {
     @Test
     void aMaskOfAPaddedQueryValueSparesAConstantPath() throws Exception {
         assertConstantPathKeepsItsName("a/items?cursor=b2Zm%d==");
+    }
+
+    @Test
+    @ExpectedFailure
+    void aMaskOfAPathSegmentSparesAConstantPath() throws Exception {
+        assertConstantPathKeepsItsName("a/items/%d");
     }
 
     @Test

@@ -33,7 +33,7 @@ def send_call(target: str, traceparent: str) -> bool:
             request = urllib.request.Request(os.environ["CATALOG_URL"] + target, headers={"traceparent": traceparent})
             with urllib.request.urlopen(request, timeout=5):
                 return True
-        if ":" in target:
+        if ":" in target or target.startswith("key"):
             return send_messages("CACHE_URL", f"get {target}\r\n".encode())
         query = f"SELECT {target} FROM orders WHERE id = {time.monotonic_ns()}\0".encode()
         return send_messages("DB_URL", STARTUP, b"Q" + (len(query) + 4).to_bytes(4, "big") + query)

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
 import org.ldfi.targets.services.proxy.Message;
@@ -18,6 +20,12 @@ class BaselineTest {
     @CsvSource({"alice:cart, alice:cart, _:cart", "session:qwzx, session:mnvk, session"})
     void attributeIsMaskedIfTheBaselineHasTheSameTable(String baselineKey, String key, String expected) {
         assertThat(mapTable(baselineKey, key)).isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedFailure
+    void attributeIsMaskedInAKeyThatOnlyRunsWithFaultsUse() {
+        assertThat(mapTable("alice:cart", "alice:fallback")).isEqualTo("_:fallback");
     }
 
     private static String mapTable(String baselineKey, String key) {

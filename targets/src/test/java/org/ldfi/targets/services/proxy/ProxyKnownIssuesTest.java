@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import java.util.List;
 import org.ldfi.ExpectedFailure;
+import org.ldfi.model.Request;
 
 /** The documented known issues in which a message gets no fault, or the wrong one. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -76,6 +78,27 @@ class ProxyKnownIssuesTest {
         passText(handler, caller, "ok\norder placed\n");
 
         assertThat(fixture.endRun().getCalls()).hasSize(2);
+    }
+
+    /** A finding's id holds the name and the table of its call, without the attempt's number. */
+    @Test
+    @ExpectedFailure
+    void differentQueriesOfOneTableHaveDifferentCauses() throws Exception {
+        openConnection(Protocol.TCP);
+        String ready = CommandNamesTest.formatPostgres('Z', "I");
+        passText(caller, handler, CommandNamesTest.POSTGRES_STARTUP);
+        passText(handler, caller, ready);
+        fixture.beginRun();
+
+        for (String column : List.of("status", "price")) {
+            passText(caller, handler, CommandNamesTest.formatPostgres('Q', "SELECT " + column + " FROM orders\0"));
+            passText(handler, caller, ready);
+        }
+
+        assertThat(fixture.endRun().getCalls())
+                .hasSize(2)
+                .map(call -> call.callName() + call.request().getTable(Request.EMPTY))
+                .doesNotHaveDuplicates();
     }
 
     private void openConnection(Protocol protocol) throws IOException {

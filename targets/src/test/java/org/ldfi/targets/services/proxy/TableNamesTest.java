@@ -7,6 +7,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Request;
 
 class TableNamesTest {
@@ -59,6 +60,27 @@ class TableNamesTest {
 
         assertThat(readTable("get", formatResp("GET", key), request)).isEqualTo(expected);
         assertThat(readTable("get", "get " + key + "\r\n", request)).isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedFailure
+    void keysThatStartWithAUserNameThatIsNoAttributeHaveOneTable() {
+        assertThat(readTable("get", formatResp("GET", "alice:cart")))
+                .isEqualTo(readTable("get", formatResp("GET", "bob:cart")));
+    }
+
+    @Test
+    @ExpectedFailure
+    void prefixesThatAnAttributeSelectsAreDifferentTables() {
+        assertThat(readTable("get", "get cart:items", new Request(Map.of("view", "cart"))))
+                .isNotEqualTo(readTable("get", "get price:items", new Request(Map.of("view", "price"))));
+    }
+
+    @Test
+    @ExpectedFailure
+    void keysWithOnlyAUserNameAndAnIdHaveOneTable() {
+        assertThat(readTable("get", "get alice:17", new Request(Map.of("user", "alice"))))
+                .isEqualTo(readTable("get", "get bob:17", new Request(Map.of("user", "bob"))));
     }
 
     @Test
