@@ -136,7 +136,11 @@ record ClusterRerunner(
                 isSearch ? options.auditCount() : 0,
                 List.of(),
                 List.of(),
-                isSearch ? options.workerCount() : 1);
+                isSearch ? options.workerCount() : 1,
+                List.of(),
+                isSearch ? options.auditBudgetMs() : 0,
+                options.avoidsProbes(),
+                null);
     }
 
     private static FaultSet selectGivenFaults(SearchOptions options, Experiment experiment) {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -110,7 +109,8 @@ public final class PinnedAcceptances {
                                 Collectors.toList(), pinned -> createPin(pinned, findings, profiles))));
     }
 
-    private static Pin createPin(List<FindingRecord> pinned, List<FindingRecord> allFindings, CampaignProfiles profiles) {
+    private static Pin createPin(
+            List<FindingRecord> pinned, List<FindingRecord> allFindings, CampaignProfiles profiles) {
         Map<String, String> counterFindingIds = new TreeMap<>();
         pinned.forEach(finding -> ProblemGroups.findCounterFinding(finding, allFindings)
                 .ifPresent(counter -> counterFindingIds.put(finding.id(), counter.id())));

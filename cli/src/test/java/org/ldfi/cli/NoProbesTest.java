@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.cli.CommandResult.runLdfi;
 import static org.ldfi.cli.Examples.EXAMPLE;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +31,44 @@ class NoProbesTest {
         assertThat(runLdfi("fault-sets", injected).out())
                 .isNotEmpty()
                 .isEqualTo(runLdfi("fault-sets", probed).out());
+    }
+
+    @Test
+    void searchThatFollowsARerunSendsNoProbe() throws IOException {
+        String program = Files.readString(Path.of("examples/targets/shop.py"));
+        runShop("monday", program, "--max-faults=2");
+
+        CommandResult tuesday = runShop(
+                "tuesday",
+                program.replace("offers.list", "offers.rank").replace("bank.pay", "bank.charge"),
+                "--max-faults=1",
+                "--baseline=" + directory.resolve("monday"));
+
+        assertThat(tuesday.err()).contains("Searching for other fault sets");
+        assertThat(directory.resolve("tuesday.log"))
+                .content()
+                .contains("faults")
+                .doesNotContain("\"sessions\"");
+    }
+
+    /** Logs what the target receives to {@code NAME.log}. */
+    private CommandResult runShop(String name, String program, String... options) throws IOException {
+        Path script = Files.writeString(
+                directory.resolve(name + ".sh"),
+                "tee -a %s | PYTHONPATH=examples/targets python3 -B %s"
+                        .formatted(
+                                directory.resolve(name + ".log"),
+                                Files.writeString(directory.resolve(name + ".py"), program)));
+        Stream<String> arguments = Stream.of(
+                "run",
+                "--target-command=sh " + script,
+                "--no-probes",
+                "--pack=on",
+                "--workers=2",
+                "--fault-kinds=drop-request,drop-response",
+                "--exclude=*:checkout@1",
+                "--output=" + directory.resolve(name));
+        return runLdfi(Stream.concat(arguments, Stream.of(options)).toArray()).assertExitCode(ExitCode.FINDINGS);
     }
 
     @Test

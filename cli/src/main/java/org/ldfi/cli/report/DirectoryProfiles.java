@@ -7,14 +7,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import org.ldfi.report.trace.TraceSource;
 import org.ldfi.mesh.Condition;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.report.compare.CampaignProfiles;
 import org.ldfi.report.compare.TargetFacts;
-import org.ldfi.report.compare.TraceRerunner;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.PartKey;
+import org.ldfi.report.trace.TraceSource;
 import org.ldfi.targets.TargetSpec;
 
 /** Opens the profiles of an output directory, with the facts of the target that it pins. It runs no command. */

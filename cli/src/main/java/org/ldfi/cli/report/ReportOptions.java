@@ -26,7 +26,6 @@ import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.cli.LocalRerunner;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Target;
-import org.ldfi.report.PinnedAcceptances;
 import org.ldfi.report.Report;
 import org.ldfi.report.ReportBuilder;
 import org.ldfi.report.compare.Acceptance;
@@ -45,6 +44,7 @@ import org.ldfi.report.problem.ProblemFile;
 import org.ldfi.report.store.AtomicFiles;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.PartKey;
+import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.report.store.StopReason;
 import org.ldfi.report.trace.TargetModel;
 import org.ldfi.report.trace.TraceRecorder;
@@ -81,7 +81,7 @@ public final class ReportOptions {
     private List<Acceptance> givenAcceptances = List.of();
     private Map<String, Pin> lockedPins = Map.of();
     private final Map<String, Pin> baselinePins = new TreeMap<>();
-    private @Nullable Map<String, Pin> pinsOfAllParts;
+    private @Nullable BaselinePins pinsOfAllParts;
     private @Nullable Comparison pendingComparison;
     private @Nullable TargetFactory attachedFactory;
     /** The only target that the reports may start. The one that the directory pins may come from anyone. */
@@ -113,11 +113,7 @@ public final class ReportOptions {
     /** Returns the options for the part with {@code key}, whose baseline is one of the parts of {@code baselines}. */
     public ReportOptions createPartOptions(PartBaselines baselines, PartKey key) {
         if (pinsOfAllParts == null) {
-            // An id that another part has pinned must not be pinned anew to whatever this part finds.
-            pinsOfAllParts = new TreeMap<>();
-            for (CampaignDirectory part : baselines.listDirectories()) {
-                StoredAcceptances.readWithPins(part).pins().forEach(pinsOfAllParts::putIfAbsent);
-            }
+            pinsOfAllParts = new BaselinePins(baselines.listDirectories());
         }
         ReportOptions options = new ReportOptions();
         options.baselinePath = baselines.findBaseline(key).orElse(null);
@@ -125,7 +121,7 @@ public final class ReportOptions {
         options.ciVariable = baselinePath == null ? ciVariable : null;
         options.command = command;
         options.dependencySource = dependencySource;
-        options.baselinePins.putAll(pinsOfAllParts);
+        options.pinsOfAllParts = pinsOfAllParts;
         return options;
     }
 
@@ -139,18 +135,16 @@ public final class ReportOptions {
         lockedPins = acceptedFile == null
                 ? Map.of()
                 : LockFile.read(acceptedFile, givenAcceptances).pins();
-        if (baselinePath != null) {
-            readBaselinePins(CampaignDirectory.ofPart(baselinePath));
-        } else if (ciVariable != null && !Set.of("", "0", "false").contains(ciVariable.toLowerCase(Locale.ROOT))) {
-            checkPinsExist(outputPath);
+        if (pinsOfAllParts != null) {
+            baselinePins.putAll(pinsOfAllParts.collectPins(
+                    baselinePath == null ? null : CampaignDirectory.ofPart(baselinePath),
+                    givenAcceptances,
+                    lockedPins));
         }
-    }
-
-    private void readBaselinePins(CampaignDirectory baseline) {
-        baselinePins.putAll(StoredAcceptances.readWithPins(baseline).pins());
-        if (baseline.hasResult() && !listUnpinnedIds(baselinePins).isEmpty()) {
-            PinnedAcceptances.createPins(DirectoryProfiles.open(baseline), givenAcceptances)
-                    .forEach(baselinePins::putIfAbsent);
+        if (baselinePath == null
+                && ciVariable != null
+                && !Set.of("", "0", "false").contains(ciVariable.toLowerCase(Locale.ROOT))) {
+            checkPinsExist(outputPath);
         }
     }
 

@@ -102,11 +102,12 @@ public final class CampaignComparer {
     private void keepIncomparableFindings(RunSettings settings) {
         for (Change earlier : List.copyOf(absentChangesById.values())) {
             Optional.ofNullable(earlier.settings())
-                    .flatMap(known -> known.findMismatch(settings, earlier.finding().faults()))
+                    .flatMap(known ->
+                            known.findMismatch(settings, earlier.finding().faults()))
                     .ifPresent(clause -> {
                         absentChangesById.remove(earlier.finding().id());
-                        presentChanges.add(
-                                withStatus(earlier, Status.UNKNOWN, "This campaign does not cover it: " + clause + "."));
+                        presentChanges.add(withStatus(
+                                earlier, Status.UNKNOWN, "This campaign does not cover it: " + clause + "."));
                     });
         }
     }

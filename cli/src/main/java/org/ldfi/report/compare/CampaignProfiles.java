@@ -146,7 +146,8 @@ public final class CampaignProfiles {
                 : Math.max(finding.faults().size() - 1, isSearched ? searchedSize : 0);
         Symptoms.Run example = shared.countingRuns().createRun(finding.toExperiment(), finding.reason());
         Cause cause = finding.cause();
-        Optional<Diagnosis> diagnosis = Optional.ofNullable(furtherDiagnosesById.get(finding.id())).or(() -> shared.diagnoses().findDiagnosis(finding));
+        Optional<Diagnosis> diagnosis = Optional.ofNullable(furtherDiagnosesById.get(finding.id()))
+                .or(() -> shared.diagnoses().findDiagnosis(finding));
         return new FindingProfile(
                 finding.id(),
                 cause.refine(cause.service(), CommandTables.removeTables(cause), cause.mechanism())

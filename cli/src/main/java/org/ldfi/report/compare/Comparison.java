@@ -78,7 +78,7 @@ public record Comparison(
             @OptionalKey boolean obsolete,
             @OptionalKey List<String> inheritedIds,
             @OptionalKey @Nullable FindingRecord maskedFinding,
-@OptionalKey @Nullable RunSettings settings) {
+            @OptionalKey @Nullable RunSettings settings) {
         Change(Status status, FindingRecord finding, Instant firstSeenAt, String explanation) {
             this(status, finding, firstSeenAt, explanation, false, false, List.of(), null, null);
         }
@@ -105,7 +105,14 @@ public record Comparison(
         /** Returns this change with {@code defaults} as its settings, unless it has some. */
         Change withSettings(RunSettings defaults) {
             return new Change(
-                    status, finding, firstSeenAt, explanation, rerunMissing, obsolete, inheritedIds, maskedFinding,
+                    status,
+                    finding,
+                    firstSeenAt,
+                    explanation,
+                    rerunMissing,
+                    obsolete,
+                    inheritedIds,
+                    maskedFinding,
                     Objects.requireNonNullElse(settings, defaults));
         }
 
@@ -137,7 +144,15 @@ public record Comparison(
 
         Change markObsolete(String newExplanation) {
             return new Change(
-                    Status.UNKNOWN, finding, firstSeenAt, newExplanation, false, true, inheritedIds, maskedFinding, settings);
+                    Status.UNKNOWN,
+                    finding,
+                    firstSeenAt,
+                    newExplanation,
+                    false,
+                    true,
+                    inheritedIds,
+                    maskedFinding,
+                    settings);
         }
 
         /** Returns whether the finding keeps the exit code from 0, unless it is accepted. */

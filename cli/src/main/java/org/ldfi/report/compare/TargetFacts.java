@@ -4,10 +4,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import org.ldfi.report.trace.TraceSource;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.report.store.PartKey;
 import org.ldfi.report.trace.CallSite;
+import org.ldfi.report.trace.TraceSource;
 
 /**
  * What the profiles of a campaign need to know about its target.

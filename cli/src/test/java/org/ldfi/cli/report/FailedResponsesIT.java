@@ -82,8 +82,16 @@ class FailedResponsesIT {
     @Test
     @ExpectedFailure
     void twoBrokenFallbacksOfOneCallAreTwoFindings() {
-        assertThat(runCampaign("fallback-pricing").readResult().findings().get(0).id())
-                .isNotEqualTo(runCampaign("fallback-stock").readResult().findings().get(0).id());
+        assertThat(runCampaign("fallback-pricing")
+                        .readResult()
+                        .findings()
+                        .get(0)
+                        .id())
+                .isNotEqualTo(runCampaign("fallback-stock")
+                        .readResult()
+                        .findings()
+                        .get(0)
+                        .id());
     }
 
     @Test

@@ -5,6 +5,8 @@ import static org.ldfi.cli.report.Campaigns.execute;
 import static org.ldfi.cli.report.Campaigns.replaceOnce;
 import static org.ldfi.cli.report.Nights.assertNight;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -204,6 +206,21 @@ class PinnedSetsTest {
                 "1 worse");
         nights.acceptFindings(unproven.path());
         assertNight(nights.runMesh(VAULT_MESH.formatted(2), sample), ExitCode.OK);
+    }
+
+    @Test
+    void entryWithoutAPinIsPinnedFromAllPartsOfTheBaseline() throws IOException {
+        String mesh = replaceOnce(
+                VAULT_MESH,
+                "scopes: {vault: {max_faults: 2, include: ['*vault*', 'crash:log.*']}}",
+                "scopes: {crashes: {fault_kinds: [crash]}, drops: {max_faults: 1, include: ['drop-*vault*']}}");
+        String sample = nights.createRequestsOption("{'device': 'tv'}");
+        Run monday = nights.runMesh(mesh.formatted(2), sample);
+        nights.acceptFindings(monday.path());
+        Files.delete(LockFile.getPath(nights.getAcceptedFile()));
+
+        assertNight(nights.runMesh(mesh.formatted(2), sample, "--baseline", monday.path()), ExitCode.OK);
+        assertNight(nights.runMesh(mesh.formatted(1), sample, "--baseline", monday.path()), ExitCode.FINDINGS);
     }
 
     @Test

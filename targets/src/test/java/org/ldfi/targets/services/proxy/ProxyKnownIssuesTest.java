@@ -6,12 +6,12 @@ import static org.ldfi.targets.services.proxy.Sockets.writeText;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
 import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Request;
 
