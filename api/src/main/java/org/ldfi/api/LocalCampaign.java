@@ -23,8 +23,10 @@ import org.ldfi.model.CampaignContext;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.Request;
 import org.ldfi.model.Target;
+import org.ldfi.solver.Finding;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 
 /**
  * A campaign on a deterministic {@link Target} in this process. It uses the state machine of {@code ldfi run}, and keeps no files.
@@ -186,10 +188,11 @@ public final class LocalCampaign {
                         + (gap.getRemedy().isEmpty() ? "" : "; " + gap.getRemedy())));
         status.getCoverage().getLimitsList().forEach(limit -> notices.add("not covered: " + limit.getMessage()));
         notices.addAll(status.getNoticesList());
+        FailingSetDiagram sets = client.exportFailingSets(summary.getCampaignId());
         return new LocalResult(
                 verdict,
-                CampaignClient.decodeFindings(status),
-                client.exportFailingSets(summary.getCampaignId()),
+                Finding.countSets(CampaignClient.decodeFindings(status), sets),
+                sets,
                 summary.getExperimentCount(),
                 notices.stream().distinct().toList());
     }

@@ -256,7 +256,7 @@ public final class CampaignBenchmark implements Callable<Integer> {
                                 Collectors.groupingBy(
                                         CountedExperiment::purpose, TreeMap::new, Collectors.counting()))));
         search.getNotices().forEach(notice -> System.out.println("notice: " + notice));
-        for (Finding finding : search.getFindings()) {
+        for (Finding finding : Finding.countSets(search.getFindings(), search.getFailingSets())) {
             System.out.printf(
                     "  %s %s/%s: %s; %d sets, %d requests; %s%n",
                     finding.id(),
@@ -264,7 +264,7 @@ public final class CampaignBenchmark implements Callable<Integer> {
                     finding.cause().subject(),
                     finding.cause().mechanism(),
                     finding.faultSetCount(),
-                    finding.affectedRequests().cardinality(),
+                    finding.affectedRequestCount(),
                     finding.experiment().faults());
         }
     }

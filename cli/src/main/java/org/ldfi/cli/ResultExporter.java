@@ -59,6 +59,7 @@ final class ResultExporter {
     private final String targetSpec;
     private final Path path;
     private final boolean isIncomplete;
+    private final List<Finding> findings;
     private final RemainingWork remainingWork;
     private final UnconfirmedFailures unconfirmedFailures;
 
@@ -71,6 +72,7 @@ final class ResultExporter {
         this.status = status;
         this.summary = status.getSummary();
         this.isIncomplete = getVerdict(summary) == Verdict.INCOMPLETE;
+        this.findings = Finding.countSets(CampaignClient.decodeFindings(status), failingSets);
         this.remainingWork = new RemainingWork(summary);
         this.options = writer.getManifest().options();
         this.targetSpec = writer.getManifest().targetSpec();
@@ -221,9 +223,7 @@ final class ResultExporter {
                                         listTargetLimits().stream()),
                                 coverage.getLimitsList().stream().map(CoverageCodec::decodeLimit))
                         .toList(),
-                CampaignClient.decodeFindings(status).stream()
-                        .map(this::convertFinding)
-                        .toList(),
+                findings.stream().map(this::convertFinding).toList(),
                 isIncomplete ? unconfirmedFailures.listFailures() : List.of(),
                 progress.stream().map(ResultExporter::convertSample).toList());
     }
@@ -285,7 +285,7 @@ final class ResultExporter {
     }
 
     private FindingRecord convertFinding(Finding finding) {
-        int affectedRequestCount = finding.affectedRequests().cardinality();
+        int affectedRequestCount = finding.affectedRequestCount();
         return new FindingRecord(
                 finding.id(),
                 finding.judgement().outcome(),

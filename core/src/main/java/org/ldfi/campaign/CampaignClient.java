@@ -178,7 +178,7 @@ public final class CampaignClient {
                         finding.requestIndex(),
                         finding.judgement(),
                         finding.faultSetCount(),
-                        finding.affectedRequests()))
+                        finding.affectedRequestCount()))
                 .toList();
     }
 

@@ -1,13 +1,22 @@
 package org.ldfi.solver;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Outcome;
+import org.ldfi.model.Request;
 
 /** What a search has concluded so far: its findings, including those of earlier strategies, and its notices. */
 final class Conclusions {
@@ -19,6 +28,14 @@ final class Conclusions {
     /** Confirmed findings whose sets were withdrawn. Their representatives do fail, but may not be minimal. */
     private final Map<String, Finding> withdrawnFindings = new TreeMap<>();
 
+    private final FailingSetLog log = new FailingSetLog();
+    private final Object2IntMap<Request> firstIndexesByRequest = new Object2IntOpenHashMap<>();
+    private final BitSet loggedRows = new BitSet();
+
+    /** The table and the number of its confirmed findings when the log last got their ids. */
+    private @Nullable FindingTable loggedTable;
+
+    private int loggedCount;
     private FindingTable findings;
     private SeenFailures seenFailures;
 
@@ -31,13 +48,48 @@ final class Conclusions {
         this.options = options;
         this.experiments = experiments;
         this.notes = notes;
-        this.findings = new FindingTable(options, experiments);
+        firstIndexesByRequest.defaultReturnValue(-1);
+        for (int index = options.requests().size() - 1; index >= 0; index--) {
+            firstIndexesByRequest.put(options.requests().get(index), index);
+        }
+        this.findings = createTable();
         this.seenFailures = new SeenFailures(options, experiments);
     }
 
     /** Returns the sets that the current strategy has reported. A withdrawal or a regrouping replaces the table. */
     FindingTable getTable() {
         return findings;
+    }
+
+    private FindingTable createTable() {
+        return new FindingTable(
+                options, experiments, new ReportedSets(options, experiments, firstIndexesByRequest::getInt, log));
+    }
+
+    FailingSetLog getLog() {
+        return log;
+    }
+
+    /** Takes note of a result of the experiment {@code row}. */
+    void acceptResult(int row) {
+        findings.checkResult(row);
+        if (experiments.getOutcome(row) != Outcome.PASS && !loggedRows.get(row)) {
+            loggedRows.set(row);
+            Experiment run = experiments.getExperiment(row);
+            if (!run.isProbe()
+                    && run.faults().size() <= options.maxFaults()
+                    && firstIndexesByRequest.containsKey(run.request())) {
+                log.addFailedRun(run, firstIndexesByRequest.getInt(run.request()));
+            }
+        }
+    }
+
+    void logConfirmedIds() {
+        if (!findings.equals(loggedTable) || findings.getConfirmedCount() != loggedCount) {
+            loggedTable = findings;
+            loggedCount = findings.getConfirmedCount();
+            log.setConfirmedIds(findings.collectConfirmedIds());
+        }
     }
 
     List<String> getNotices() {
@@ -51,7 +103,8 @@ final class Conclusions {
     /** Withdraws every reported set. Confirmed findings stay listed until their size is complete again. */
     void withdrawSets() {
         findings.getConfirmedFindings().forEach(finding -> withdrawnFindings.put(finding.id(), finding));
-        findings = new FindingTable(options, experiments);
+        log.clearSets();
+        findings = createTable();
         seenFailures = new SeenFailures(options, experiments);
     }
 

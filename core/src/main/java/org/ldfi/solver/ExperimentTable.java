@@ -111,7 +111,17 @@ final class ExperimentTable {
 
     /** Returns the outcome of the result that was the {@code index}-th to be counted. */
     Outcome getCountedOutcome(int index) {
-        return templates.getValue(templateIds.getInt(countedRows.getInt(index))).outcome();
+        return getOutcome(countedRows.getInt(index));
+    }
+
+    /** Returns the outcome of a counted row. */
+    Outcome getOutcome(int row) {
+        return templates.getValue(templateIds.getInt(row)).outcome();
+    }
+
+    /** Returns the number of requested experiments, with or without a result. */
+    int getRowCount() {
+        return templateIds.size();
     }
 
     @Nullable

@@ -21,6 +21,7 @@ public final class FailingSetCodec {
 
     private FailingSetCodec() {}
 
+    /** Encodes sets that no search has reported. A search gives its own items. */
     public static Stream<ByteString> encodeItems(FailingSetDiagram sets) {
         ByteString bytes = sets.countSets() == 0
                 ? ByteString.EMPTY
@@ -37,15 +38,22 @@ public final class FailingSetCodec {
     public static FailingSetDiagram decodeItems(List<ByteString> items) {
         DiagramBuilder listedSets = new DiagramBuilder();
         ByteString diagram = ByteString.EMPTY;
+        FailingSetFold fold = null;
         for (ByteString item : items) {
             FailingSetMessage message = SolverCodec.parseMessage(FailingSetMessage.parser(), item);
-            if (message.hasDiagramPart()) {
+            if (message.hasEvent()) {
+                fold = fold == null ? new FailingSetFold() : fold;
+                fold.applyEvent(message.getEvent());
+            } else if (message.hasDiagramPart()) {
                 diagram = diagram.concat(message.getDiagramPart());
             } else if (message.hasBlock()) {
                 decodeBlock(message.getBlock(), listedSets);
             } else {
                 listedSets.addSet(decodeLabel(message), FaultSet.parse(message.getFaultIdsList()));
             }
+        }
+        if (fold != null) {
+            return fold.buildDiagram();
         }
         return diagram.isEmpty()
                 ? listedSets.build()

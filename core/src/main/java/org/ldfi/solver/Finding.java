@@ -8,9 +8,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.HashMap;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 
 /**
  * The minimal failing sets of one cause, with a representative that failed twice.
@@ -18,8 +20,9 @@ import org.ldfi.model.Judgement;
  * @param experiment the representative: the smallest confirmed set, with its seed and request
  * @param requestIndex the index of the representative's request in {@link SearchOptions#requests}
  * @param judgement what both runs of the representative gave, and what a replay must give
- * @param faultSetCount the finding's minimal sets for the representative's seed and request, run or predicted
- * @param affectedRequests the indexes of the requests that have a set of this finding under any seed
+ * @param faultSetCount the finding's minimal sets for the representative's seed and request, run or predicted. A search
+ *     counts only the representative, and {@link #countSets} the others
+ * @param affectedRequestCount the number of requests that have a set of this finding under any seed
  */
 public record Finding(
         String id,
@@ -28,7 +31,7 @@ public record Finding(
         int requestIndex,
         Judgement judgement,
         long faultSetCount,
-        BitSet affectedRequests) {
+        int affectedRequestCount) {
     /** Returns the id of the finding with {@code cause}. */
     public static String computeId(Cause cause) {
         return cause.computeId();
@@ -51,6 +54,29 @@ public record Finding(
         current.forEach(finding -> findingsById.put(finding.id(), finding));
         return findingsById.values().stream()
                 .sorted(Comparator.comparing(finding -> finding.experiment().faults()))
+.toList();
+}
+
+    /** Returns {@code findings} with the numbers of their sets in {@code sets}. A restored or withdrawn finding may lack some there. */
+    public static List<Finding> countSets(List<Finding> findings, FailingSetDiagram sets) {
+        Map<String, Finding> findingsById = new HashMap<>();
+        findings.forEach(finding -> findingsById.put(finding.id, finding));
+        Map<String, Long> countsById = new HashMap<>();
+        sets.countSets((label, size, count) -> {
+            Finding finding = findingsById.get(label.findingId());
+            if (finding != null && label.matchesRequest(finding.experiment.seed(), finding.requestIndex)) {
+                countsById.merge(finding.id, count, Long::sum);
+            }
+        });
+        return findings.stream()
+                .map(finding -> new Finding(
+                        finding.id,
+                        finding.cause,
+                        finding.experiment,
+                        finding.requestIndex,
+                        finding.judgement,
+                        Math.max(finding.faultSetCount, countsById.getOrDefault(finding.id, 0L)),
+                        finding.affectedRequestCount))
                 .toList();
     }
 }

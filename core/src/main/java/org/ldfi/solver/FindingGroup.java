@@ -1,9 +1,8 @@
 package org.ldfi.solver;
 
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -11,12 +10,37 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.ExitCauses;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
-import org.ldfi.solver.diagram.SetLabel;
+import org.ldfi.model.LimitExceededException;
 
 /** The reported sets of one cause, and those of them that are selected to run. */
 final class FindingGroup {
     /** A reported set with the first request of its scope. {@code round} is that of the report. */
     record Sample(Experiment experiment, int requestIndex, int round) {}
+
+    /** Offers samples to some groups, and limits their total number. */
+    static final class SampleCounter {
+        /** A selected set takes about 1 kB until it has run, and the smallest heap of a coordinator is 1 GiB. */
+        static final int MAX_SAMPLE_COUNT = 200_000;
+
+        private long furtherCount;
+
+        SampleCounter(Collection<FindingGroup> groups) {
+            furtherCount =
+                    groups.stream().mapToLong(FindingGroup::countFurtherSamples).sum();
+        }
+
+        /** @throws LimitExceededException if a limited selection grows too large; an unlimited one grows only as its sets run */
+        boolean offerSample(FindingGroup group, Sample sample) {
+            furtherCount -= group.countFurtherSamples();
+            boolean isSelected = group.offerSample(sample);
+            furtherCount += group.countFurtherSamples();
+            if (furtherCount > MAX_SAMPLE_COUNT && group.confirmCount != Integer.MAX_VALUE) {
+                throw new LimitExceededException("--confirm " + group.confirmCount + " selects more than "
+                        + MAX_SAMPLE_COUNT + " fault sets; use a smaller number, or --confirm all");
+            }
+            return isSelected;
+        }
+    }
 
     static final Comparator<Sample> SAMPLE_ORDER = Comparator.comparing(
                     (Sample sample) -> sample.experiment().faults())
@@ -25,33 +49,41 @@ final class FindingGroup {
 
     private final String id;
     private final int confirmCount;
-    /** For each seed, the number of sets by request index. */
-    private final Map<Long, long[]> setCountsBySeed = new HashMap<>();
-
-    private final BitSet affectedRequests = new BitSet();
     private final NavigableSet<Sample> samples = new TreeSet<>(SAMPLE_ORDER);
     /** The samples whose result is still needed. */
     private final NavigableSet<Sample> uncheckedSamples = new TreeSet<>(SAMPLE_ORDER);
 
     private @Nullable Sample confirmedSample;
+    private RequestUnions.Requests affectedRequests = RequestUnions.Requests.NONE;
 
     FindingGroup(String id, int confirmCount) {
         this.id = id;
         this.confirmCount = Math.max(1, confirmCount);
     }
 
-    /** Counts {@code count} sets that are new for the seed and the requests of {@code label}. */
-    void countSets(SetLabel label, long count, int requestCount) {
-        long[] counts = setCountsBySeed.computeIfAbsent(label.seed(), absent -> new long[requestCount]);
-        BitSet requests = label.requests();
-        for (int index = requests.nextSetBit(0); index >= 0; index = requests.nextSetBit(index + 1)) {
-            counts[index] += count;
-        }
-        affectedRequests.or(requests);
+    void addRequests(BitSet requests, RequestUnions unions) {
+        affectedRequests = unions.uniteRequests(affectedRequests, requests);
     }
 
-    /** Returns whether {@code sample} is selected: one of the {@code confirmCount} smallest so far. */
-    boolean offerSample(Sample sample) {
+    BitSet getAffectedRequests() {
+        return affectedRequests.indexes();
+    }
+
+    /** Returns the selected sets, smallest first. */
+    Collection<Sample> getSamples() {
+        return samples;
+    }
+
+    int countUncheckedSamples() {
+        return uncheckedSamples.size();
+    }
+
+    private int countFurtherSamples() {
+        return Math.max(0, samples.size() - 1);
+    }
+
+    /** Returns whether {@code sample} is newly selected: one of the {@code confirmCount} smallest so far. */
+    private boolean offerSample(Sample sample) {
         if (confirmCount != Integer.MAX_VALUE) {
             // A limited selection holds each fault set once, with its first seed and request.
             Sample lower = samples.floor(sample);
@@ -66,8 +98,7 @@ final class FindingGroup {
                 uncheckedSamples.remove(displaced);
             }
         }
-        uncheckedSamples.add(sample);
-        return samples.add(sample);
+        return samples.add(sample) && uncheckedSamples.add(sample);
     }
 
     boolean isUnchecked(Sample sample) {
@@ -109,16 +140,14 @@ final class FindingGroup {
     }
 
     Finding createFinding(Sample sample, Judgement judgement) {
-        long[] counts =
-                Objects.requireNonNull(setCountsBySeed.get(sample.experiment().seed()));
         return new Finding(
                 id,
                 Objects.requireNonNull(judgement.cause()),
                 sample.experiment(),
                 sample.requestIndex(),
                 ExitCauses.removeFaults(judgement),
-                counts[sample.requestIndex()],
-                (BitSet) affectedRequests.clone());
+                1,
+                affectedRequests.count());
     }
 
     private static boolean hasSameFaults(@Nullable Sample left, Sample right) {

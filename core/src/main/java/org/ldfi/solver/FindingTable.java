@@ -1,32 +1,30 @@
 package org.ldfi.solver;
 
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
-import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
-import org.ldfi.model.Request;
 import org.ldfi.solver.FindingGroup.Sample;
 import org.ldfi.solver.diagram.DiagramBuilder;
 import org.ldfi.solver.diagram.FailingSetDiagram;
-import org.ldfi.solver.diagram.SetLabel;
 
 /** Groups the reported failing sets by cause, and tracks the runs that confirm each group. */
 final class FindingTable {
@@ -44,14 +42,22 @@ final class FindingTable {
         }
     }
 
+    /** The sets of {@code diagram} from the index {@code offset} on. */
+    private record UnselectedSets(DerivedDiagram diagram, long offset, int round) {}
+
     private static final int RUNS_PER_CONFIRMATION = 2;
 
+    /** With {@code --confirm all}, further derived sets are selected while fewer than this many need a result. */
+    private static final int MIN_WINDOW_SIZE = 4096;
+
+    private static final int WINDOW_SIZE_PER_WORKER = 16;
+
     private final SearchOptions options;
-    private final Map<Request, List<Integer>> indexesByRequest;
     private final ExperimentTable experiments;
-    private final DiagramBuilder sets = new DiagramBuilder();
-    /** The requests that a run stands for, if its set was reported by itself. A label may unite several such reports. */
-    private final Map<Experiment, BitSet> requestsByRun = new HashMap<>();
+    private final ReportedSets sets;
+
+    /** With {@code --confirm all}: the derived sets that are not selected yet, those of the smallest size first. */
+    private final List<UnselectedSets> unselectedSets = new ArrayList<>();
 
     private final Map<String, FindingGroup> groupsById = new LinkedHashMap<>();
     private final List<Selection> newSelections = new ArrayList<>();
@@ -66,18 +72,16 @@ final class FindingTable {
     private @Nullable Experiment refutedExperiment;
     private @Nullable Sample misgroupedSample;
     private int lastRound;
+    private int confirmedCount;
     /** The sets that were reported one by one in round {@link #pendingRound}, and are not yet among {@link #sets}. */
     private @Nullable DiagramBuilder pendingSets;
 
     private int pendingRound;
-    private @Nullable FailingSetDiagram confirmedSets;
 
-    FindingTable(SearchOptions options, ExperimentTable experiments) {
+    FindingTable(SearchOptions options, ExperimentTable experiments, ReportedSets sets) {
         this.options = options;
-        indexesByRequest = IntStream.range(0, options.requests().size())
-                .boxed()
-                .collect(Collectors.groupingBy(options.requests()::get));
         this.experiments = experiments;
+        this.sets = sets;
     }
 
     void addSet(long seed, BitSet requests, FaultSet faults, Cause cause, int round) {
@@ -87,35 +91,92 @@ final class FindingTable {
         pendingRound = round;
         pendingSets = pendingSets == null ? new DiagramBuilder() : pendingSets;
         pendingSets.addSet(seed, requests, faults, cause);
-        Experiment experiment = createExperiment(seed, requests, faults);
-        if (experiments.isCounted(experiments.findRow(experiment))) {
-            requestsByRun.putIfAbsent(experiment, (BitSet) requests.clone());
+        sets.recordRequests(new Experiment(seed, options.requests().get(requests.nextSetBit(0)), faults), requests);
+    }
+
+    /** Adds the compressed diagram {@code bytes} to {@code summary}. It does not report its sets yet. */
+    void readSets(ByteString bytes, SetSummary summary) {
+        sets.readDerivedSets(bytes, summary, getDerivedSampleCount());
+    }
+
+    /** Adds the sets that {@link #readSets} has put into {@code summary}. */
+    void addSets(SetSummary summary, int round) {
+        addPendingSets();
+        selectDerivedSets(summary, sets.addDerivedSets(summary), round);
+    }
+
+    private void selectDerivedSets(SetSummary summary, List<DerivedDiagram> diagrams, int round) {
+        selectSamples(summary, round);
+        if (options.confirmCount() == Integer.MAX_VALUE) {
+            diagrams.forEach(diagram -> unselectedSets.add(new UnselectedSets(diagram, 0, round)));
+            unselectedSets.sort(
+                    Comparator.comparingInt(unselected -> unselected.diagram().minSize()));
         }
     }
 
-    /** Adds {@code reported}, except for the seeds and requests for which a set was added before. */
-    void addSets(FailingSetDiagram reported, int round) {
-        addPendingSets();
+    private int getDerivedSampleCount() {
+        return options.confirmCount() == Integer.MAX_VALUE ? 1 : Math.max(1, options.confirmCount());
+    }
+
+    private void selectListedSets(FailingSetDiagram listed, int round) {
+        SetSummary summary = new SetSummary();
+        summary.addSets(listed, options, Math.max(1, options.confirmCount()));
+        selectSamples(summary, round);
+    }
+
+    private void selectSamples(SetSummary summary, int round) {
         lastRound = Math.max(lastRound, round);
-        confirmedSets = null;
-        FailingSetDiagram added = sets.addDiagram(reported);
-        added.countSets((label, size, count) -> getGroup(label.findingId())
-                .countSets(label, count, options.requests().size()));
-        added.visitSmallestSets(Math.max(1, options.confirmCount()), set -> {
-            FindingGroup group = getGroup(set.findingId());
-            Sample sample = createSample(set, round);
-            if (group.offerSample(sample)) {
-                newSelections.add(new Selection(group, sample));
-            }
+        FindingGroup.SampleCounter counter = new FindingGroup.SampleCounter(groupsById.values());
+        RequestUnions unions = new RequestUnions();
+        summary.groupsById.forEach((id, reported) -> {
+            FindingGroup group = getGroup(id);
+            group.addRequests(reported.getAffectedRequests(), unions);
+            reported.getSamples()
+                    .forEach(sample ->
+                            offerSample(counter, group, new Sample(sample.experiment(), sample.requestIndex(), round)));
         });
     }
 
+    private void offerSample(FindingGroup.SampleCounter counter, FindingGroup group, Sample sample) {
+        if (counter.offerSample(group, sample)) {
+            newSelections.add(new Selection(group, sample));
+        }
+    }
+
+    /** Selects the next {@link #unselectedSets} if the window has room, and returns whether it had. */
+    private boolean selectFurtherSets() {
+        int windowSize = Math.max(MIN_WINDOW_SIZE, WINDOW_SIZE_PER_WORKER * options.workerCount());
+        if (unselectedSets.isEmpty()
+                || groupsById.values().stream()
+                                .mapToLong(FindingGroup::countUncheckedSamples)
+                                .sum()
+                        >= windowSize) {
+            return false;
+        }
+        UnselectedSets next = unselectedSets.remove(0);
+        FailingSetDiagram diagram = sets.decodeDerivedSets(next.diagram().bytes());
+        long endOffset = next.offset() + windowSize;
+        FindingGroup.SampleCounter counter = new FindingGroup.SampleCounter(groupsById.values());
+        diagram.visitRange(
+                next.offset(),
+                endOffset,
+                set -> offerSample(
+                        counter, getGroup(set.findingId()), SetSummary.createSample(set, options, next.round())));
+        if (endOffset < diagram.countSets()) {
+            unselectedSets.add(0, new UnselectedSets(next.diagram(), endOffset, next.round()));
+        }
+        return true;
+    }
+
     /** Lets the representatives that {@code likely} would give be confirmed in advance. */
-    void addLikelySets(FailingSetDiagram likely, int round) {
-        likely.visitSmallestSets(
-                1,
-                set -> likelySamplesById.merge(
-                        set.findingId(), createSample(set, round), BinaryOperator.minBy(FindingGroup.SAMPLE_ORDER)));
+    void addLikelySets(SetSummary likely, int round) {
+        likely.groupsById.forEach((id, group) -> {
+            Sample first = group.getSamples().iterator().next();
+            likelySamplesById.merge(
+                    id,
+                    new Sample(first.experiment(), first.requestIndex(), round),
+                    BinaryOperator.minBy(FindingGroup.SAMPLE_ORDER));
+        });
     }
 
     /** Returns at most how many runs {@link #requestConfirmations} has left for later. */
@@ -123,35 +184,21 @@ final class FindingTable {
         return RUNS_PER_CONFIRMATION * (waitingSelections.size() + likelySamplesById.size());
     }
 
-    private Sample createSample(FailingSet set, int round) {
-        return new Sample(
-                createExperiment(set.seed(), set.requests(), set.faults()),
-                set.requests().nextSetBit(0),
-                round);
-    }
-
     private void addPendingSets() {
         DiagramBuilder pending = pendingSets;
         if (pending != null) {
             pendingSets = null;
-            addSets(pending.build(), pendingRound);
+            selectListedSets(sets.addListedSets(pending.build()), pendingRound);
         }
     }
 
     /** Requests runs for the selected sets that have not been displaced and then for the likely ones, while {@code requester} has room. */
     void requestConfirmations(ConfirmationRequester requester) {
         addPendingSets();
-        for (Selection selection : newSelections) {
-            if (selection.isUnchecked()) {
-                int row = internSample(selection.sample());
-                awaitedSelectionsByRow.put(row, selection);
-                checkResult(row);
-                if (selection.isUnchecked()) {
-                    waitingSelections.add(selection);
-                }
-            }
-        }
-        newSelections.clear();
+        do {
+            checkNewSelections();
+        } while (selectFurtherSets());
+
         while (!waitingSelections.isEmpty() && requester.hasFreeRun()) {
             Selection selection = waitingSelections.remove();
             if (selection.isUnchecked()) {
@@ -173,6 +220,21 @@ final class FindingTable {
         }
     }
 
+    private void checkNewSelections() {
+        for (Selection selection : newSelections) {
+            if (selection.isUnchecked()) {
+                int row = internSample(selection.sample());
+                sets.markExplained(row);
+                awaitedSelectionsByRow.put(row, selection);
+                checkResult(row);
+                if (selection.isUnchecked()) {
+                    waitingSelections.add(selection);
+                }
+            }
+        }
+        newSelections.clear();
+    }
+
     private void requestRuns(ConfirmationRequester requester, Sample sample, boolean needsFreshRun) {
         requester.requestConfirmation(internSample(sample), sample.experiment(), sample.round() + 1, needsFreshRun);
     }
@@ -183,7 +245,6 @@ final class FindingTable {
 
     /** Compares the result of {@code row}, if it is a selected set and has one, with the reported cause. */
     void checkResult(int row) {
-        confirmedSets = null;
         Selection selection = awaitedSelectionsByRow.get(row);
         if (selection == null || !experiments.hasResult(row)) {
             return;
@@ -199,6 +260,7 @@ final class FindingTable {
             return;
         }
         boolean isReproduced = experiments.isReproduced(row);
+        confirmedCount += isReproduced && selection.group().getConfirmedSample() == null ? 1 : 0;
         selection.group().acceptFailure(selection.sample(), isReproduced);
         if (isReproduced) {
             awaitedSelectionsByRow.remove(row);
@@ -209,70 +271,16 @@ final class FindingTable {
         return misgroupedSample != null;
     }
 
-    /**
-     * Returns a new table in which each set that ran with missing evidence has the cause of its run, and which lacks the
-     * sets that {@code isFlaky} accepts. Other {@code requestClasses} than the run's may lose other spans, so they keep the prediction.
-     */
+    /** Returns a new table of the sets after {@link ReportedSets#applyCorrections}. It reads every derived diagram again. */
     FindingTable regroupSets(Predicate<Experiment> isFlaky, List<IntList> requestClasses) {
         int round = misgroupedSample == null ? lastRound : misgroupedSample.round() + 1;
         addPendingSets();
-        FailingSetDiagram reported = sets.build();
-        DiagramBuilder regrouped = new DiagramBuilder();
-        DiagramBuilder flaky = new DiagramBuilder();
-        for (int index = 0; index < experiments.getExperimentCount(); index++) {
-            Experiment run = experiments.getCountedExperiment(index).experiment();
-            Judgement judgement = experiments.findJudgement(run);
-            Cause cause = judgement == null ? null : judgement.cause();
-            if (isFlaky.test(run)) {
-                findRequests(reported, run)
-                        .ifPresent(
-                                requests -> flaky.addSet(new SetLabel(run.seed(), requests, "", true), run.faults()));
-            } else if (cause != null && cause.kind() == Outcome.MISSING_EVIDENCE) {
-                Optional.ofNullable(requestsByRun.get(run))
-                        .or(() -> findEquivalentRequests(reported, run, requestClasses))
-                        .ifPresent(requests -> regrouped.addSet(run.seed(), requests, run.faults(), cause));
-            }
-        }
-        regrouped.addDiagram(reported);
-        regrouped.removeDiagram(flaky.build());
-        FindingTable table = new FindingTable(options, experiments);
-        table.requestsByRun.putAll(requestsByRun);
-        table.addSets(regrouped.build(), round);
+        sets.applyCorrections(isFlaky, requestClasses);
+
+        FindingTable table = new FindingTable(options, experiments, sets);
+        table.selectListedSets(sets.getListedSets(), round);
+        table.selectDerivedSets(sets.summarizeDerivedSets(getDerivedSampleCount()), sets.getDerivedDiagrams(), round);
         return table;
-    }
-
-    /** Returns the requests for which {@code run} stands, if it is the run of a set of {@code reported}. */
-    private Optional<BitSet> findRequests(FailingSetDiagram reported, Experiment run) {
-        return Optional.ofNullable(requestsByRun.get(run))
-                .or(() -> findLabel(reported, run).map(SetLabel::requests));
-    }
-
-    /** Returns the requests in the class of {@code run} for which {@code reported} has its set. */
-    private Optional<BitSet> findEquivalentRequests(
-            FailingSetDiagram reported, Experiment run, List<IntList> requestClasses) {
-        int requestIndex = options.requests().indexOf(run.request());
-        return reported.findSubsets(run.faults()).stream()
-                .filter(set -> set.seed() == run.seed()
-                        && set.faults().equals(run.faults())
-                        && requestIndex >= 0
-                        && set.requests().get(requestIndex))
-                .findFirst()
-                .map(set -> {
-                    BitSet requests = (BitSet) set.requests().clone();
-                    requestClasses.stream()
-                            .filter(members -> members.contains(requestIndex))
-                            .map(RequestGroups::toBitSet)
-                            .forEach(requests::and);
-                    return requests;
-                });
-    }
-
-    private Optional<SetLabel> findLabel(FailingSetDiagram reported, Experiment run) {
-        return reported.findSubsets(run.faults()).stream()
-                .filter(set -> createExperiment(set.seed(), set.requests(), set.faults())
-                        .equals(run))
-                .map(FailingSet::toLabel)
-                .findFirst();
     }
 
     /** Returns a reported set that ran and did not fail with its reported cause, or null. */
@@ -283,7 +291,9 @@ final class FindingTable {
 
     /** Returns the largest size up to which no selected set still needs a result. */
     int getConfirmedSize() {
-        int uncheckedSize = Integer.MAX_VALUE;
+        int uncheckedSize = unselectedSets.isEmpty()
+                ? Integer.MAX_VALUE
+                : unselectedSets.get(0).diagram().minSize();
         for (FindingGroup group : groupsById.values()) {
             uncheckedSize = Math.min(uncheckedSize, group.getUncheckedSize());
         }
@@ -302,47 +312,26 @@ final class FindingTable {
         return findings;
     }
 
-    /** Returns whether a reported set for the seed and request of {@code experiment} is a subset of its faults. */
-    boolean coversExperiment(Experiment experiment) {
-        addPendingSets();
-        List<Integer> requestIndexes = indexesByRequest.getOrDefault(experiment.request(), List.of());
-        return sets.containsSubset(
-                experiment.faults(),
-                label -> label.seed() == experiment.seed()
-                        && requestIndexes.stream().anyMatch(label.requests()::get));
+    /** Returns the ids of the confirmed findings, in the order of their first reports. */
+    Set<String> collectConfirmedIds() {
+        return groupsById.values().stream()
+                .filter(group -> group.getConfirmedSample() != null)
+                .map(FindingGroup::getId)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
-    long getSetCount() {
-        addPendingSets();
-        return sets.countSets();
+    /** Returns the number of confirmed findings, which never decreases. */
+    int getConfirmedCount() {
+        return confirmedCount;
     }
 
-    /** Returns the sets of the confirmed findings, of which those that have a result are not marked as predicted. */
-    FailingSetDiagram getConfirmedSets() {
-        if (confirmedSets == null) {
-            FailingSetDiagram predicted = sets.build()
-                    .filterLabels(label -> getGroup(label.findingId()).getConfirmedSample() != null);
-            DiagramBuilder marked = new DiagramBuilder();
-            for (int index = 0; index < experiments.getExperimentCount(); index++) {
-                CountedExperiment counted = experiments.getCountedExperiment(index);
-                Experiment run = counted.experiment();
-                if (counted.judgement().outcome() != Outcome.PASS && experiments.findJudgement(run) != null) {
-                    findLabel(predicted, run)
-                            .map(label -> new SetLabel(label.seed(), label.requests(), label.findingId(), false))
-                            .ifPresent(label -> marked.addSet(label, run.faults()));
-                }
-            }
-            marked.addDiagram(predicted);
-            confirmedSets = marked.build();
-        }
-        return confirmedSets;
+    /** Returns those of {@code runs} that contain no reported set for their seed and request. */
+    List<Experiment> selectUnexplainedRuns(List<Experiment> runs) {
+        addPendingSets();
+        return sets.selectUnexplainedRuns(runs);
     }
 
     private FindingGroup getGroup(String findingId) {
         return groupsById.computeIfAbsent(findingId, id -> new FindingGroup(id, options.confirmCount()));
-    }
-
-    private Experiment createExperiment(long seed, BitSet requests, FaultSet faults) {
-        return new Experiment(seed, options.requests().get(requests.nextSetBit(0)), faults);
     }
 }

@@ -59,6 +59,8 @@ public final class Search {
     private final ScopeCheck scopeCheck;
 
     private int roundCount;
+    private FailingSetDiagram decodedSets = FailingSetDiagram.NO_SETS;
+    private int decodedItemCount;
 
     /** Starts a search, which opens its first tasks. At most {@code maxExperiments} distinct experiments open. */
     public Search(SearchOptions options, long maxExperiments) {
@@ -280,11 +282,11 @@ public final class Search {
                 roundCount,
                 getRequestClasses().size(),
                 getFindings().size(),
-                conclusions.getTable().getSetCount(),
+                conclusions.getLog().getNodeCount(),
                 getOpenTasks().size());
     }
 
-    /** Returns the confirmed findings, ordered by their representative sets. */
+    /** Returns the confirmed findings, ordered by their representative sets. {@link Finding#countSets} counts their sets. */
     public List<Finding> getFindings() {
         return conclusions.listFindings(getCompleteSize());
     }
@@ -325,9 +327,20 @@ public final class Search {
         return IntStream.range(fromIndex, experiments.getExperimentCount()).mapToObj(experiments::getCountedExperiment);
     }
 
-    /** Returns the minimal failing sets of the confirmed findings. */
+    /** Returns the append-only items from which {@link FailingSetCodec#decodeItems} builds the answer, skipping {@code fromIndex}. */
+    public List<ByteString> getFailingSetItems(int fromIndex) {
+        List<ByteString> items = conclusions.getLog().getItems();
+        return List.copyOf(items.subList(fromIndex, items.size()));
+    }
+
+    /** Returns the minimal failing sets of the confirmed findings. That costs their whole diagram, so it is not for a coordinator. */
     public FailingSetDiagram getFailingSets() {
-        return conclusions.getTable().getConfirmedSets();
+        List<ByteString> items = conclusions.getLog().getItems();
+        if (items.size() != decodedItemCount) {
+            decodedSets = FailingSetCodec.decodeItems(items);
+            decodedItemCount = items.size();
+        }
+        return decodedSets;
     }
 
     /** Streams the minimal failing sets of all seeds and requests, in the order of their printed lines. */
@@ -392,7 +405,7 @@ public final class Search {
             scopeCheck.acceptResult(experiments.getExperiment(row), ran);
         }
         if (getNondeterminism() == null) {
-            conclusions.getTable().checkResult(row);
+            conclusions.acceptResult(row);
             // A cancelled run is counted, but its observation is for a strategy that has been replaced.
             if (task instanceof Task.Run run) {
                 host.deliverResult(run, ran);
@@ -408,6 +421,7 @@ public final class Search {
                 scopeCheck.requestRuns(getRequestClasses(), roundCount + 1);
             }
             tasks.openAffordableRuns();
+            conclusions.logConfirmedIds();
         }
     }
 }

@@ -9,7 +9,7 @@ package org.ldfi.solver;
  * @param experimentCount distinct experiments that have a result
  * @param roundCount the longest chain of dependent experiments
  * @param findingCount confirmed findings
- * @param failingSetCount reported minimal failing sets, once for each seed and group of requests
+ * @param failingSetNodeCount the nodes of the reported diagrams, from which an export builds the answer
  */
 public record SearchProgress(
         int completeSize,
@@ -19,5 +19,5 @@ public record SearchProgress(
         int roundCount,
         int requestClassCount,
         int findingCount,
-        long failingSetCount,
+        long failingSetNodeCount,
         int openTaskCount) {}

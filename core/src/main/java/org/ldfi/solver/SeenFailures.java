@@ -35,10 +35,8 @@ final class SeenFailures {
         if (due.isEmpty()) {
             return List.of();
         }
-        List<Experiment> unexplained = due.values().stream()
-                .flatMap(List::stream)
-                .filter(run -> !findings.coversExperiment(run))
-                .toList();
+        List<Experiment> unexplained = findings.selectUnexplainedRuns(
+                due.values().stream().flatMap(List::stream).toList());
         due.clear();
         return unexplained;
     }

@@ -224,7 +224,7 @@ public final class SolverCodec {
                 .setRequestIndex(finding.requestIndex())
                 .setJudgement(encodeJudgement(finding.judgement()))
                 .setFaultSetCount(finding.faultSetCount())
-                .setAffectedRequests(encodeBitSet(finding.affectedRequests()))
+                .setAffectedRequestCount(finding.affectedRequestCount())
                 .build();
     }
 
@@ -236,7 +236,8 @@ public final class SolverCodec {
                 message.getRequestIndex(),
                 decodeJudgement(message.getJudgement()),
                 message.getFaultSetCount(),
-                decodeBitSet(message.getAffectedRequests()));
+                message.getAffectedRequestCount()
+                        + decodeBitSet(message.getAffectedRequests()).cardinality());
     }
 
     public static ByteString encodeBitSet(BitSet bits) {

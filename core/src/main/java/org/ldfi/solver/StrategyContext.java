@@ -7,7 +7,6 @@ import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
-import org.ldfi.solver.diagram.FailingSetDiagram;
 
 /** What a {@link Strategy} may ask of the search. No method calls back into the strategy. */
 public interface StrategyContext {
@@ -65,7 +64,7 @@ public interface StrategyContext {
     }
 
     /** Names sets that will probably be reported, so that their confirmations can start. No conclusion rests on them. */
-    default void reportLikelySets(FailingSetDiagram sets, int round) {}
+    default void reportLikelySets(SetSummary sets, int round) {}
 
     /**
      * Reports a set that is known to be minimal and that failed or is predicted to fail. For each request the first report counts.
@@ -75,8 +74,11 @@ public interface StrategyContext {
      */
     void reportFailingSet(long seed, BitSet requests, FaultSet faults, Cause cause, int round);
 
-    /** Reports every set of {@code sets} as {@link #reportFailingSet} does, at the cost of the diagram's nodes. */
-    void reportFailingSets(FailingSetDiagram sets, int round);
+    /** Adds the compressed {@code diagram} of a solver job to {@code summary}, at the cost of its nodes. */
+    void readSets(ByteString diagram, SetSummary summary);
+
+    /** Reports every set that has been read into {@code sets}. {@link #reportFailingSet} takes precedence, whichever is called first. */
+    void reportFailingSets(SetSummary sets, int round);
 
     /** Withdraws every reported set, because the target contradicted a promise. The user sees {@code reason}. */
     void withdrawConclusions(String reason);

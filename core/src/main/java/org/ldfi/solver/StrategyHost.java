@@ -17,7 +17,6 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
-import org.ldfi.solver.diagram.FailingSetDiagram;
 
 /** Runs the current {@link Strategy} of a search, serves its requests, and replaces it after a {@link Handover}. */
 final class StrategyHost implements StrategyContext {
@@ -293,7 +292,7 @@ final class StrategyHost implements StrategyContext {
     }
 
     @Override
-    public void reportLikelySets(FailingSetDiagram sets, int round) {
+    public void reportLikelySets(SetSummary sets, int round) {
         conclusions.getTable().addLikelySets(sets, round);
     }
 
@@ -314,7 +313,12 @@ final class StrategyHost implements StrategyContext {
     }
 
     @Override
-    public void reportFailingSets(FailingSetDiagram sets, int round) {
+    public void readSets(ByteString diagram, SetSummary summary) {
+        conclusions.getTable().readSets(diagram, summary);
+    }
+
+    @Override
+    public void reportFailingSets(SetSummary sets, int round) {
         conclusions.getTable().addSets(sets, round);
     }
 

@@ -27,7 +27,7 @@ public final class SearchAssertions {
 
     /** Each finding replays, and counts exactly its own listed sets. */
     public static void assertFindingsReplay(Search search, Target target) {
-        for (Finding finding : search.getFindings()) {
+        for (Finding finding : Finding.countSets(search.getFindings(), search.getFailingSets())) {
             Experiment experiment = finding.experiment();
             assertThat(judgeExperiment(target, search.getOptions().filter().addGivenFaults(experiment)))
                     .as("replay of %s", experiment)
@@ -69,9 +69,11 @@ public final class SearchAssertions {
                 .forEach(set -> requestsByFinding
                         .computeIfAbsent(set.findingId(), absent -> new BitSet())
                         .or(set.requests()));
-        assertThat(search.getFindings().stream().collect(Collectors.toMap(Finding::id, Finding::affectedRequests)))
+        assertThat(search.getFindings().stream().collect(Collectors.toMap(Finding::id, Finding::affectedRequestCount)))
                 .as("affected requests")
-                .isEqualTo(requestsByFinding);
+                .isEqualTo(requestsByFinding.entrySet().stream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, entry -> entry.getValue().cardinality())));
     }
 
     /** No counted experiment within the complete size contradicts the listed sets, whatever the target promised. */

@@ -258,9 +258,9 @@ class SearchTest {
             }
             failOpenRuns();
 
-            assertThat(search.getFindings())
-                    .containsExactly(new Finding(
-                            "0c391858c086", CAUSE, createExperiment("b"), 0, FAILURE, 5, createAllRequests()));
+            assertThat(Finding.countSets(search.getFindings(), search.getFailingSets()))
+                    .containsExactly(
+                            new Finding("0c391858c086", CAUSE, createExperiment("b"), 0, FAILURE, 5, REQUESTS.size()));
         }
     }
 
@@ -297,7 +297,9 @@ class SearchTest {
         failOpenRuns();
 
         assertThat(search.getFindings()).extracting(Finding::cause).containsExactly(exportCause, CAUSE);
-        assertThat(search.getFindings()).extracting(Finding::faultSetCount).containsExactly(1L, 1L);
+        assertThat(Finding.countSets(search.getFindings(), search.getFailingSets()))
+                .extracting(Finding::faultSetCount)
+                .containsExactly(1L, 1L);
         assertThat(search.getNotices()).isEmpty();
     }
 

@@ -122,12 +122,17 @@ class SolverCodecTest {
 
     @Test
     void exportedRecordsSurviveEncoding() {
-        BitSet requests = BitSet.valueOf(new long[] {5, 1});
-        Finding finding = new Finding("id", CAUSE, EXPERIMENT, 2, JUDGEMENT, 9, requests);
+        Finding finding = new Finding("id", CAUSE, EXPERIMENT, 2, JUDGEMENT, 9, 3);
 
         CountedExperiment counted = new CountedExperiment(EXPERIMENT, JUDGEMENT, Purpose.AUDIT, 4);
 
         assertThat(SolverCodec.decodeFinding(SolverCodec.encodeFinding(finding)))
+                .isEqualTo(finding);
+        assertThat(SolverCodec.decodeFinding(SolverCodec.encodeFinding(finding).toBuilder()
+                        .clearAffectedRequestCount()
+                        .setAffectedRequests(SolverCodec.encodeBitSet(BitSet.valueOf(new long[] {5, 1})))
+                        .build()))
+                .as("format 6")
                 .isEqualTo(finding);
 
         assertThat(SolverCodec.decodeCountedExperiment(SolverCodec.encodeCountedExperiment(counted)))

@@ -62,7 +62,7 @@ enum Design {
                         .build();
                 JobAnswer answer = SolverCodec.parseMessage(JobAnswer.parser(), worker.solveJob(job.toByteString()));
                 if (answer.hasFailingSets()) {
-                    DiagramCodec.decodeDiagram(answer.getFailingSets())
+                    DiagramCodec.decompressDiagram(answer.getFailingSets())
                             .streamSets()
                             .forEach(set -> sets.add(set.faults()));
                 }

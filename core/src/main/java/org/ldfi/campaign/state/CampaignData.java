@@ -95,9 +95,10 @@ final class CampaignData {
                 result.getTaskId());
     }
 
-    /** Records the experiments and the lineage that {@code search} has gained since the last call. */
+    /** Records the experiments, the failing sets and the lineage that {@code search} has gained since the last call. */
     void extendAppendOnlySections(Search search) {
         extendExperiments(search);
+        extendSection(ExportSection.EXPORT_SECTION_FAILING_SETS, search, List.of());
         extendSection(ExportSection.EXPORT_SECTION_LINEAGE_DELTAS, search, List.of());
     }
 
@@ -110,7 +111,7 @@ final class CampaignData {
     }
 
     /**
-     * Deletes the history and the lineage, which belong to one search version. The experiments stay and, with
+     * Deletes the history, the failing sets and the lineage, which belong to one search version. The experiments stay and, with
      * {@code keepsRuns}, so do the {@link InheritedRuns}.
      */
     void discardHistory(boolean keepsRuns) {
@@ -120,6 +121,7 @@ final class CampaignData {
         history.clearItems();
         keptItems.forEach(item -> history.addItem(item.toByteString(), NO_TASK_ID));
         stagedPages.clearItems();
+        getSection(ExportSection.EXPORT_SECTION_FAILING_SETS).clearItems();
         getSection(ExportSection.EXPORT_SECTION_LINEAGE_DELTAS).clearItems();
     }
 
@@ -258,6 +260,7 @@ final class CampaignData {
             Search search, FailingSetDiagram failingSets, List<ByteString> deltas, List<ProgressSample> progress) {
         extendExperiments(search);
         extendSection(ExportSection.EXPORT_SECTION_PROGRESS, search, progress);
+        getSection(ExportSection.EXPORT_SECTION_FAILING_SETS).clearItems();
         getSection(ExportSection.EXPORT_SECTION_LINEAGE_DELTAS).clearItems();
         deltas.forEach(
                 delta -> getSection(ExportSection.EXPORT_SECTION_LINEAGE_DELTAS).addItem(delta, 0));

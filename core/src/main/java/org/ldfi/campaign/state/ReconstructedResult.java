@@ -212,7 +212,7 @@ final class ReconstructedResult {
                 getRequestIndex(representative),
                 representative.judgement(),
                 hasRunEverySet ? setCount : 1,
-                affectedRequests);
+                affectedRequests.cardinality());
     }
 
     private BitSet getRequests(CountedExperiment run) {

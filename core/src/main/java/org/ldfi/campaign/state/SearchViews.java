@@ -10,7 +10,6 @@ import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ExportSection;
 import org.ldfi.campaign.proto.ProgressSample;
 import org.ldfi.model.InputException;
-import org.ldfi.solver.FailingSetCodec;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchProgress;
 import org.ldfi.solver.SolverCodec;
@@ -30,6 +29,7 @@ final class SearchViews {
 
     static boolean isAppendOnly(ExportSection section) {
         return section == ExportSection.EXPORT_SECTION_EXPERIMENTS
+                || section == ExportSection.EXPORT_SECTION_FAILING_SETS
                 || section == ExportSection.EXPORT_SECTION_LINEAGE_DELTAS;
     }
 
@@ -44,7 +44,7 @@ final class SearchViews {
                 .setRequestClassCount(progress.requestClassCount())
                 .setConfirmedFindingCount(progress.findingCount())
                 .setPendingCandidateCount(progress.pendingCandidateCount())
-                .setFailingSetCount(progress.failingSetCount())
+                .setFailingSetNodeCount(progress.failingSetNodeCount())
                 .setCurrentSize(progress.currentSize())
                 .setOpenExperimentCount(progress.openTaskCount() - openJobCount)
                 .setOpenSolverJobCount(openJobCount)
@@ -99,8 +99,7 @@ final class SearchViews {
                         .map(experiment ->
                                 SolverCodec.encodeCountedExperiment(experiment).toByteString());
             case EXPORT_SECTION_LINEAGE_DELTAS -> search.getDeltas(offset, search.getLineageVersion()).stream();
-            case EXPORT_SECTION_FAILING_SETS ->
-                FailingSetCodec.encodeItems(search.getFailingSets()).skip(offset);
+            case EXPORT_SECTION_FAILING_SETS -> search.getFailingSetItems(offset).stream();
             case EXPORT_SECTION_FINDINGS -> streamFindings(search).skip(offset);
             case EXPORT_SECTION_PROGRESS -> progress.stream().skip(offset).map(ProgressSample::toByteString);
             // No client reads it. It remains because a snapshot identifies the sections by their positions.

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import org.ldfi.campaign.proto.Chunk;
+import org.ldfi.solver.Compression;
 
 /** The encoding of chunks, and the digest of a blob. */
 public final class Chunks {

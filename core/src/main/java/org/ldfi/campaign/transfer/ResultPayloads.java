@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.model.LimitExceededException;
+import org.ldfi.solver.Compression;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.TaskResult;
 import org.ldfi.solver.proto.TaskResultMessage;

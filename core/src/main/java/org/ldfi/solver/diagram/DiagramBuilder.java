@@ -4,8 +4,6 @@ import static org.ldfi.solver.diagram.NodeTable.EMPTY;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -42,7 +40,7 @@ public final class DiagramBuilder {
     private NodeTable nodes = new NodeTable();
     private int root = EMPTY;
     private int pendingFaultCount;
-    private int compactedSize;
+    private long compactedSize;
 
     /**
      * Adds every set that has one fault from each of {@code factors}, with no fault taken twice. Factors may overlap: two
@@ -91,6 +89,12 @@ public final class DiagramBuilder {
         return added == imported ? diagram : exportDiagram(added);
     }
 
+    /** Adds the sets of {@code diagram}. For its seeds and requests, its findings replace the earlier ones. */
+    public void replaceDiagram(FailingSetDiagram diagram) {
+        int imported = importDiagram(diagram);
+        root = createAlgebra().uniteSets(imported, root);
+    }
+
     /** Removes the sets of {@code diagram} for its seeds and requests, whatever their findings. */
     public void removeDiagram(FailingSetDiagram diagram) {
         int imported = importDiagram(diagram);
@@ -112,22 +116,8 @@ public final class DiagramBuilder {
     /** Returns whether some set so far is a subset of {@code superset}, and has a label that {@code filter} accepts. */
     public boolean containsSubset(FaultSet superset, Predicate<SetLabel> filter) {
         mergePendingProducts();
-        return containsSubset(
-                root,
-                new IntOpenHashSet(
-                        superset.faults().stream().mapToInt(faults::findId).toArray()),
-                filter);
-    }
-
-    private boolean containsSubset(int reference, IntSet faultIndexes, Predicate<SetLabel> filter) {
-        int node = reference;
-        for (; !NodeTable.isLeaf(node); node = nodes.getLow(node)) {
-            if (faultIndexes.contains(nodes.getFaultIndex(node))
-                    && containsSubset(nodes.getHigh(node), faultIndexes, filter)) {
-                return true;
-            }
-        }
-        return nodes.getLabels(node).stream().anyMatch(filter);
+        return nodes.containsSubset(
+                root, superset.faults().stream().mapToInt(faults::findId).toArray(), filter);
     }
 
     /** Returns the sets so far. Equal sets give equal diagrams, in whatever order and factors they were added. */
@@ -145,7 +135,7 @@ public final class DiagramBuilder {
     }
 
     private FailingSetDiagram exportDiagram(int reference) {
-        return FailingSetDiagram.copyDiagram(faults.getValues(), nodes, reference, UnaryOperator.identity());
+        return FailingSetDiagram.copyDiagram(faults.getValues(), nodes, reference);
     }
 
     private void mergePendingProducts() {
@@ -155,11 +145,11 @@ public final class DiagramBuilder {
             pendingProducts.clear();
             pendingFaultCount = 0;
         }
-        if (nodes.getNodeCount() + nodes.getLeafCount() > 2 * compactedSize + MIN_COMPACTED_NODE_COUNT) {
+        if (nodes.estimateSize() > 2 * compactedSize + MIN_COMPACTED_NODE_COUNT) {
             NodeTable compacted = new NodeTable();
             root = new NodeCopier(nodes, compacted, index -> index, UnaryOperator.identity()).copyNodes(root);
             nodes = compacted;
-            compactedSize = nodes.getNodeCount() + nodes.getLeafCount();
+            compactedSize = nodes.estimateSize();
         }
     }
 

@@ -1,17 +1,30 @@
 package org.ldfi.solver.diagram;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.ldfi.model.Fault;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Interner;
+import org.ldfi.solver.Compression;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.proto.DiagramMessage;
 
 /** Converts diagrams to and from the message that job answers, exports and output directories hold. */
 public final class DiagramCodec {
     private DiagramCodec() {}
+
+    public static ByteString compressDiagram(FailingSetDiagram diagram) {
+        return Compression.compressBytes(encodeDiagram(diagram).toByteString());
+    }
+
+    /** Decodes the result of {@link #compressDiagram}. Its checksum replaces the search for duplicate nodes, which takes longest. */
+    public static FailingSetDiagram decompressDiagram(ByteString compressed) {
+        return decodeDiagram(
+                SolverCodec.parseMessage(DiagramMessage.parser(), Compression.decompressTrustedBytes(compressed)),
+                false);
+    }
 
     public static DiagramMessage encodeDiagram(FailingSetDiagram diagram) {
         NodeTable nodes = diagram.nodes;
@@ -41,6 +54,10 @@ public final class DiagramCodec {
 
     /** @throws InputException if {@code message} is not a diagram that {@link #encodeDiagram} wrote */
     public static FailingSetDiagram decodeDiagram(DiagramMessage message) {
+        return decodeDiagram(message, true);
+    }
+
+    private static FailingSetDiagram decodeDiagram(DiagramMessage message, boolean checksDuplicates) {
         List<Fault> faults =
                 message.getFaultIdsList().stream().map(Fault::parse).toList();
         NodeTable nodes = new NodeTable();
@@ -51,7 +68,10 @@ public final class DiagramCodec {
                 int high = convertChild(node, message.getHighChildren(node));
                 int low = convertChild(node, message.getLowChildren(node));
                 checkValidity(faultIndex < faults.size() && faultIndex >= 0, "a node has an unknown fault");
-                checkValidity(nodes.internNode(faultIndex, high, low) == node, "a node is redundant");
+                int added = checksDuplicates
+                        ? nodes.internNode(faultIndex, high, low)
+                        : nodes.appendNode(faultIndex, high, low);
+                checkValidity(added == node, "a node is redundant");
             }
             checkValidity(message.getRoot() >= 0 || message.getFaultIndexesCount() == 0, "its root is a leaf");
             nodes.countSets(message.getRoot());

@@ -12,7 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -46,11 +49,23 @@ public final class FailingSetDiagram {
         this.root = root;
     }
 
-    static FailingSetDiagram copyDiagram(
-            List<Fault> faults, NodeTable source, int root, UnaryOperator<List<SetLabel>> labelMapping) {
+    static FailingSetDiagram copyDiagram(List<Fault> faults, NodeTable source, int root) {
+        return copyDiagram(faults, root, (nodes, faultMapping) -> new NodeCopier(source, nodes, faultMapping));
+    }
+
+    private static FailingSetDiagram copyDiagram(
+            List<Fault> faults, int root, BiFunction<NodeTable, IntUnaryOperator, NodeCopier> copierFactory) {
         Interner<Fault> usedFaults = new Interner<>();
+        int[] usedIndexes = new int[faults.size()];
+        Arrays.fill(usedIndexes, -1);
         NodeTable nodes = new NodeTable();
-        int copy = new NodeCopier(source, nodes, index -> usedFaults.internValue(faults.get(index)), labelMapping)
+        int copy = copierFactory
+                .apply(nodes, index -> {
+                    if (usedIndexes[index] < 0) {
+                        usedIndexes[index] = usedFaults.internValue(faults.get(index));
+                    }
+                    return usedIndexes[index];
+                })
                 .copyNodes(root);
         return new FailingSetDiagram(usedFaults.getValues(), nodes, copy);
     }
@@ -83,7 +98,13 @@ public final class FailingSetDiagram {
     /** Returns the sets with each label replaced. A label without requests is dropped. */
     public FailingSetDiagram mapLabels(UnaryOperator<SetLabel> mapping) {
         return copyDiagram(
-                faults, nodes, root, labels -> labels.stream().map(mapping).toList());
+                faults,
+                root,
+                (copy, faultMapping) -> new NodeCopier(
+                        nodes,
+                        copy,
+                        faultMapping,
+                        labels -> labels.stream().map(mapping).toList()));
     }
 
     /** Returns the sets with {@code added} in each of them. No set may have it already. */
@@ -102,11 +123,7 @@ public final class FailingSetDiagram {
                             results[nodes.getHigh(node) + offset],
                             results[nodes.getLow(node) + offset]);
         }
-        return copyDiagram(
-                Stream.concat(faults.stream(), Stream.of(added)).toList(),
-                extended,
-                results[root + offset],
-                UnaryOperator.identity());
+        return copyDiagram(Stream.concat(faults.stream(), Stream.of(added)).toList(), extended, results[root + offset]);
     }
 
     /** Counts the sets by label and size, smallest first. */
@@ -186,6 +203,48 @@ public final class FailingSetDiagram {
      */
     public void visitSmallestSets(int limit, Consumer<FailingSet> consumer) {
         new Traversal(fault -> true, limit, consumer).visitChain(root);
+    }
+
+    /** Visits the sets with the indexes from {@code fromIndex} to before {@code toIndex}, in a fixed order of all {@link #countSets} sets. */
+    public void visitRange(long fromIndex, long toIndex, Consumer<FailingSet> consumer) {
+        visitRange(root, fromIndex, toIndex, new ArrayList<>(), consumer);
+    }
+
+    private void visitRange(int start, long fromIndex, long toIndex, List<Fault> path, Consumer<FailingSet> consumer) {
+        long index = 0;
+        int node = start;
+        for (; !NodeTable.isLeaf(node) && index < toIndex; node = nodes.getLow(node)) {
+            long count = nodes.countSets(nodes.getHigh(node));
+            if (index + count > fromIndex) {
+                path.add(faults.get(nodes.getFaultIndex(node)));
+                visitRange(nodes.getHigh(node), fromIndex - index, toIndex - index, path, consumer);
+                path.remove(path.size() - 1);
+            }
+            index += count;
+        }
+        for (SetLabel label : NodeTable.isLeaf(node) ? nodes.getLabels(node) : List.<SetLabel>of()) {
+            if (index >= fromIndex && index < toIndex) {
+                consumer.accept(label.toFailingSet(new FaultSet(path)));
+            }
+            index++;
+        }
+    }
+
+    /**
+     * Returns a test of whether some set is a subset of a fault set, and has a label that a predicate accepts.
+     *
+     * @param minSize at most the size of the smallest set
+     */
+    public BiPredicate<FaultSet, Predicate<SetLabel>> createSubsetTest(int minSize) {
+        Interner<Fault> indexes = new Interner<>();
+        faults.forEach(indexes::internValue);
+        return (superset, filter) -> {
+            int[] faultIndexes = superset.faults().stream()
+                    .mapToInt(indexes::findId)
+                    .filter(index -> index >= 0)
+                    .toArray();
+            return faultIndexes.length >= minSize && nodes.containsSubset(root, faultIndexes, filter);
+        };
     }
 
     /** Returns the sets that are subsets of {@code superset}, in the order of their printed lines. */

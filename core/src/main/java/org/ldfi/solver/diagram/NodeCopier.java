@@ -14,6 +14,7 @@ final class NodeCopier {
     private final NodeTable destination;
     private final IntUnaryOperator faultMapping;
     private final UnaryOperator<List<SetLabel>> labelMapping;
+    private final boolean isAppending;
     /** Indexed by the source's reference plus its number of leaves. */
     private final int[] copies;
 
@@ -25,6 +26,21 @@ final class NodeCopier {
             NodeTable destination,
             IntUnaryOperator faultMapping,
             UnaryOperator<List<SetLabel>> labelMapping) {
+        this(source, destination, faultMapping, labelMapping, false);
+    }
+
+    /** Copies into an empty table that will get no further node. Distinct nodes stay distinct, so none has to be looked up. */
+    NodeCopier(NodeTable source, NodeTable destination, IntUnaryOperator faultMapping) {
+        this(source, destination, faultMapping, UnaryOperator.identity(), true);
+    }
+
+    private NodeCopier(
+            NodeTable source,
+            NodeTable destination,
+            IntUnaryOperator faultMapping,
+            UnaryOperator<List<SetLabel>> labelMapping,
+            boolean isAppending) {
+        this.isAppending = isAppending;
         this.source = source;
         this.destination = destination;
         this.faultMapping = faultMapping;
@@ -49,7 +65,10 @@ final class NodeCopier {
             int node = stack.popInt();
             int high = copyNodes(source.getHigh(node));
             if (high != NodeTable.EMPTY) {
-                copy = destination.internNode(faultMapping.applyAsInt(source.getFaultIndex(node)), high, copy);
+                int faultIndex = faultMapping.applyAsInt(source.getFaultIndex(node));
+                copy = isAppending
+                        ? destination.appendNode(faultIndex, high, copy)
+                        : destination.internNode(faultIndex, high, copy);
             }
             copies[node + offset] = copy;
         }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.ldfi.model.Interner;
 
 /**
@@ -22,6 +23,7 @@ final class NodeTable {
     private static final int INITIAL_SLOT_COUNT = 16;
 
     private static final int FIELD_COUNT = 3;
+    private static final int NODE_BYTE_COUNT = 30;
 
     /** Each node's fault index, high child and low child, side by side so that reading a node costs one cache miss. */
     private final IntArrayList fields = new IntArrayList();
@@ -30,6 +32,8 @@ final class NodeTable {
     private final Interner<List<SetLabel>> leaves = new Interner<>();
     /** An open-addressing table of node indexes plus one, at most half full. */
     private int[] slots = new int[INITIAL_SLOT_COUNT];
+
+    private long requestByteCount;
 
     NodeTable() {
         leaves.internValue(List.of());
@@ -40,7 +44,13 @@ final class NodeTable {
     }
 
     int internLeaf(List<SetLabel> labels) {
-        return ~leaves.internValue(SetLabel.normalizeLabels(labels));
+        int formerCount = leaves.size();
+        int leaf = ~leaves.internValue(SetLabel.normalizeLabels(labels));
+        if (leaves.size() > formerCount) {
+            getLabels(leaf)
+                    .forEach(label -> requestByteCount += label.requests().length() / Byte.SIZE);
+        }
+        return leaf;
     }
 
     int internNode(int faultIndex, int high, int low) {
@@ -51,11 +61,7 @@ final class NodeTable {
         if (slots[slot] != 0) {
             return slots[slot] - 1;
         }
-        fields.add(faultIndex);
-        fields.add(high);
-        fields.add(low);
-        setCounts.add(countSets(high) + countSets(low));
-        slots[slot] = getNodeCount();
+        slots[slot] = appendNode(faultIndex, high, low) + 1;
         if (2 * getNodeCount() > slots.length) {
             slots = new int[2 * slots.length];
             for (int node = 0; node < getNodeCount(); node++) {
@@ -63,6 +69,33 @@ final class NodeTable {
             }
         }
         return getNodeCount() - 1;
+    }
+
+    /** Adds a node that the table lacks, without the cost of indexing it. {@link #internNode} does not find such a node. */
+    int appendNode(int faultIndex, int high, int low) {
+        fields.add(faultIndex);
+        fields.add(high);
+        fields.add(low);
+        setCounts.add(countSets(high) + countSets(low));
+        return getNodeCount() - 1;
+    }
+
+    /** Returns the table's size in nodes, where the requests of the labels count by their bytes. */
+    long estimateSize() {
+        return getNodeCount() + getLeafCount() + requestByteCount / NODE_BYTE_COUNT;
+    }
+
+    /** Returns whether {@code reference} has a set within {@code faultIndexes}, with a label that {@code filter} accepts. */
+    boolean containsSubset(int reference, int[] faultIndexes, Predicate<SetLabel> filter) {
+        int node = reference;
+        for (; !isLeaf(node); node = getLow(node)) {
+            for (int faultIndex : faultIndexes) {
+                if (faultIndex == getFaultIndex(node) && containsSubset(getHigh(node), faultIndexes, filter)) {
+                    return true;
+                }
+            }
+        }
+        return getLabels(node).stream().anyMatch(filter);
     }
 
     private int findSlot(int faultIndex, int high, int low) {

@@ -20,7 +20,7 @@ final class AnswerBuilder {
     JobAnswer build() {
         long setCount = failingSets.countSets();
         if (setCount > 0) {
-            message.setFailingSets(DiagramCodec.encodeDiagram(failingSets.build()));
+            message.setFailingSets(DiagramCodec.compressDiagram(failingSets.build()));
         }
         return message.setFailingSetCount(setCount + message.getIncompleteSetsCount())
                 .build();

@@ -2,10 +2,12 @@ package org.ldfi.solver.guarded;
 
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.ldfi.lineage.graph.proto.LineageDelta;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
@@ -14,13 +16,12 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Request;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SetSummary;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.StrategyContext;
-import org.ldfi.solver.diagram.DiagramBuilder;
-import org.ldfi.solver.diagram.DiagramCodec;
-import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.guarded.proto.IncompleteSet;
 import org.ldfi.solver.guarded.proto.JobAnswer;
+import org.ldfi.solver.guarded.proto.SmallerSetsDelta;
 
 /** Reports the failing sets of finished enumerations. The search ignores a set that is reported again. */
 final class FailureReporter {
@@ -29,8 +30,10 @@ final class FailureReporter {
 
     private boolean hasReports;
 
-    /** The derived sets of the sizes below the largest. Each worker knows those that gave incomplete evidence. */
-    private DiagramBuilder smallerSets = new DiagramBuilder();
+    /** The diagrams of the derived sets of the sizes below the largest. Each worker knows those that gave incomplete evidence. */
+    private final Set<ByteString> smallerDiagrams = new HashSet<>();
+
+    private SmallerSetsDelta.Builder unpublishedDelta = SmallerSetsDelta.newBuilder();
 
     FailureReporter(SearchOptions options, StrategyContext context) {
         this.options = options;
@@ -38,30 +41,18 @@ final class FailureReporter {
     }
 
     void reportSets(JobBatch batch, int round) {
-        List<JobAnswer> answers = batch.drainAnswers();
-        DiagramBuilder united = uniteSets(answers);
-        if (united.countSets() > 0) {
-            FailingSetDiagram sets = united.build();
-            context.reportFailingSets(sets, round);
-            if (batch.getSize() < options.maxFaults()) {
-                smallerSets.addDiagram(sets);
-            }
+        SetSummary sets = batch.drainSets();
+        context.reportFailingSets(sets, round);
+        if (batch.getSize() < options.maxFaults()) {
+            sets.listDiagrams().stream().filter(smallerDiagrams::add).forEach(unpublishedDelta::addDiagrams);
         }
-        reportIncompleteSets(answers, round);
+        reportIncompleteSets(batch.drainAnswers(), round);
     }
 
     /** Passes on the sets of a {@link Question.Forecast}. */
     void reportLikelySets(JobBatch batch, int round) {
-        context.reportLikelySets(uniteSets(batch.drainAnswers()).build(), round);
-    }
-
-    /** A merge copies parts of the diagram of all sets so far, so the answers are united first. */
-    private static DiagramBuilder uniteSets(List<JobAnswer> answers) {
-        DiagramBuilder united = new DiagramBuilder();
-        answers.stream()
-                .filter(JobAnswer::hasFailingSets)
-                .forEach(answer -> united.addDiagram(DiagramCodec.decodeDiagram(answer.getFailingSets())));
-        return united;
+        batch.drainAnswers();
+        context.reportLikelySets(batch.drainSets(), round);
     }
 
     /** Reports each set once for each cause, since the diagram keeps the requests of every report. */
@@ -91,7 +82,8 @@ final class FailureReporter {
     /** Tells the workers the reported sets, up to {@code size}, whose supersets the searches of the larger sizes leave out. */
     void publishSmallerSets(int size) {
         if (size < options.maxFaults()) {
-            ByteString sets = DiagramCodec.encodeDiagram(smallerSets.build()).toByteString();
+            ByteString sets = unpublishedDelta.build().toByteString();
+            unpublishedDelta = SmallerSetsDelta.newBuilder();
             context.publishDelta(
                     LineageDelta.newBuilder().setFailingSets(sets).build().toByteString());
         }
@@ -103,7 +95,8 @@ final class FailureReporter {
 
     void forgetReports() {
         hasReports = false;
-        smallerSets = new DiagramBuilder();
+        smallerDiagrams.clear();
+        unpublishedDelta = SmallerSetsDelta.newBuilder().setClearsSets(true);
     }
 
     static FaultSet decodeFaults(List<Fault> faults, List<Integer> indexes) {

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.ldfi.lineage.graph.Lineage;
 import org.ldfi.lineage.graph.proto.LineageDelta;
 import org.ldfi.lineage.graph.proto.ProbePlan;
@@ -21,10 +22,11 @@ import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.StrategyWorker;
 import org.ldfi.solver.diagram.DiagramCodec;
+import org.ldfi.solver.diagram.DiagramUnion;
 import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
-import org.ldfi.solver.proto.DiagramMessage;
+import org.ldfi.solver.guarded.proto.SmallerSetsDelta;
 
 /** The worker's half of the guarded search: it reduces traces and solves jobs against its copy of the lineage. */
 public final class GuardedWorker implements StrategyWorker {
@@ -58,8 +60,7 @@ public final class GuardedWorker implements StrategyWorker {
             return;
         }
         if (delta.hasFailingSets()) {
-            smallerSets = DiagramCodec.decodeDiagram(
-                    SolverCodec.parseMessage(DiagramMessage.parser(), delta.getFailingSets()));
+            addSmallerSets(SolverCodec.parseMessage(SmallerSetsDelta.parser(), delta.getFailingSets()));
             return;
         }
         lock.writeLock().lock();
@@ -111,6 +112,16 @@ public final class GuardedWorker implements StrategyWorker {
     /** Returns the lineage version that a job must name. */
     public int getVersion() {
         return version;
+    }
+
+    private void addSmallerSets(SmallerSetsDelta delta) {
+        FailingSetDiagram known = delta.getClearsSets() ? FailingSetDiagram.NO_SETS : smallerSets;
+        smallerSets = delta.getDiagramsCount() == 0
+                ? known
+                : DiagramUnion.uniteDiagrams(Stream.concat(
+                                Stream.of(known),
+                                delta.getDiagramsList().stream().map(DiagramCodec::decompressDiagram))
+                        .toList());
     }
 
     private ProbePlan getPlan(Experiment experiment) {

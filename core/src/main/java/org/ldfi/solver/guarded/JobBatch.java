@@ -3,6 +3,7 @@ package org.ldfi.solver.guarded;
 import java.util.ArrayList;
 import java.util.List;
 import org.ldfi.solver.ProofProgress;
+import org.ldfi.solver.SetSummary;
 import org.ldfi.solver.StrategyContext;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
@@ -27,11 +28,8 @@ final class JobBatch {
     private static final long MIN_EARLY_REPORT_WORK = 200_000_000;
     private static final int MIN_EARLY_REPORT_JOBS = 256;
 
-    /** Merging one answer takes a coordinator about 1 ms, and 15 ms once the batch has this many sets. An entry should take under a second. */
-    private static final long MIN_COSTLY_MERGE_SETS = 100_000;
-
+    /** A report appends the diagrams of its answers to the export, within one log entry. */
     private static final int MAX_UNREPORTED_ANSWERS = 256;
-    private static final int MAX_UNREPORTED_COSTLY_ANSWERS = 32;
 
     private final StrategyContext context;
     private final int workerCount;
@@ -53,7 +51,7 @@ final class JobBatch {
     private double replacedShare;
 
     private int answerCount;
-    private long setCount;
+    private SetSummary unreportedSets = new SetSummary();
     private boolean searchesSubproblems;
 
     /** Opens {@code partCount} jobs that divide the rules, or the samples of an audit. */
@@ -134,15 +132,21 @@ final class JobBatch {
 
     /**
      * Returns whether to report sets before the batch ends: so that a long proof shows its findings, or so that no log entry
-     * has to merge many answers. Otherwise reports are rare, which keeps the confirmations of displaced sets few.
+     * has to report many answers. Otherwise reports are rare, which keeps the confirmations of displaced sets few.
      */
     boolean hasManyNewAnswers() {
         int unreportedCount = answers.size() + tree.getUnreportedCount();
-        return unreportedCount
-                        >= (setCount < MIN_COSTLY_MERGE_SETS ? MAX_UNREPORTED_ANSWERS : MAX_UNREPORTED_COSTLY_ANSWERS)
+        return unreportedCount >= MAX_UNREPORTED_ANSWERS
                 || (answerCount >= MIN_EARLY_REPORT_JOBS
                         && workCount > MIN_EARLY_REPORT_WORK
                         && Integer.bitCount(answerCount) == 1);
+    }
+
+    /** Returns the derived sets that have arrived since the last call. */
+    SetSummary drainSets() {
+        SetSummary drained = unreportedSets;
+        unreportedSets = new SetSummary();
+        return drained;
     }
 
     /** Returns the answers that list failing sets and have arrived since the last call. */
@@ -171,7 +175,9 @@ final class JobBatch {
         undeterminedSets.addAnswer(answer);
         deferredFamilies.addAnswer(answer);
         answerCount++;
-        setCount += answer.getFailingSetCount();
+        if (answer.hasFailingSets()) {
+            context.readSets(answer.getFailingSets(), unreportedSets);
+        }
         candidateCount += answer.getCandidateCount() + answer.getProbedKeysCount() / 2;
         // A candidate makes the lineage grow, which makes the subproblems obsolete. So they wait for the first jobs.
         searchesSubproblems |= isFinished();

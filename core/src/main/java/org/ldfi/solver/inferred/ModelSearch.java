@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.ldfi.model.Interner;
+import org.ldfi.model.LimitExceededException;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
@@ -25,6 +26,11 @@ import org.ldfi.solver.proto.TaskResultMessage;
 /** A guarded search of the learned model. Its solver jobs and its runs of the model are all jobs of the campaign. */
 final class ModelSearch implements TaskListener {
     private static final int AUDIT_COUNT = 10;
+
+    /** A worker returns the sets with their causes in one result, whose limit of 64 MiB holds fewer than these. */
+    private static final int MAX_SET_COUNT = 1_000_000;
+
+    private static final int MAX_NODE_COUNT = 4 * MAX_SET_COUNT;
 
     private final StrategyContext context;
     private final int planNumber;
@@ -104,6 +110,12 @@ final class ModelSearch implements TaskListener {
     /** Cancels the remaining jobs, and returns the model's failing sets. */
     FailingSets finishSearch() {
         new ArrayList<>(search.getOpenTasks()).forEach(this::onTaskClosed);
+        if (search.getProgress().failingSetNodeCount() > MAX_NODE_COUNT
+                || search.getFailingSets().countSets() > MAX_SET_COUNT) {
+            throw new LimitExceededException(
+                    "the inferred model has too many failing sets to list them one by one; the limit is "
+                            + MAX_SET_COUNT + "; lower --max-faults, or narrow the scope");
+        }
         FailingSets.Builder sets = FailingSets.newBuilder();
         Interner<BitSet> scopes = new Interner<>();
         search.streamFailingSets()

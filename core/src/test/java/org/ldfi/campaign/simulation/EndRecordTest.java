@@ -40,11 +40,14 @@ import org.ldfi.model.Evidence;
 import org.ldfi.model.Request;
 import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
+import org.ldfi.solver.FailingSetCodec;
 import org.ldfi.solver.Finding;
 import org.ldfi.solver.RequestTable;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SearchWorker;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.diagram.DiagramCodec;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 
 /** Replays a committed log as another search version would, which cannot interpret its tasks. */
 class EndRecordTest {
@@ -450,6 +453,8 @@ class EndRecordTest {
     }
 
     private static List<Object> describeExport(Campaign campaign) {
+        FailingSetDiagram sets = FailingSetCodec.decodeItems(
+                PromiseChecker.readSection(campaign, ExportSection.EXPORT_SECTION_FAILING_SETS));
         CampaignStatus status = campaign.getStatus(0).build();
         return List.of(
                 describeAnswer(campaign),
@@ -457,9 +462,8 @@ class EndRecordTest {
                 status.getPromisesList(),
                 status.getSummary().getSearchMode(),
                 status.getSummary().getRequestClassCount(),
-                status.getSummary().getFailingSetCount(),
-                CampaignClient.decodeFindings(status),
-                PromiseChecker.readSection(campaign, ExportSection.EXPORT_SECTION_FAILING_SETS));
+                Finding.countSets(CampaignClient.decodeFindings(status), sets),
+                DiagramCodec.encodeDiagram(sets));
     }
 
     private static List<Object> describeAnswer(Campaign campaign) {

@@ -85,7 +85,7 @@ class AnswerSizeTest {
         assertThat(search.getExperimentCount()).isGreaterThan(requestCount);
         assertThat(search.getFindings())
                 .isNotEmpty()
-                .allMatch(finding -> finding.affectedRequests().cardinality() == requestCount);
+                .allMatch(finding -> finding.affectedRequestCount() == requestCount);
     }
 
     private static void runUntilAbandoned(Mesh mesh, SearchOptions options) {

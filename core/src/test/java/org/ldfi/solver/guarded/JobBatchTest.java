@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,10 +30,11 @@ import org.ldfi.solver.Purpose;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SearchWorker;
+import org.ldfi.solver.SetSummary;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.StrategyContext;
 import org.ldfi.solver.Task;
-import org.ldfi.solver.diagram.FailingSetDiagram;
+import org.ldfi.solver.diagram.DiagramCodec;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.JobKind;
@@ -92,6 +95,7 @@ class JobBatchTest {
         final List<ByteString> jobs = new ArrayList<>();
         final Set<FaultSet> setsOfFirstRequest = new HashSet<>();
         final SearchWorker worker;
+        private final Map<SetSummary, List<ByteString>> diagramsBySummary = new HashMap<>();
         private final Search search;
 
         RecordingContext(Search search) {
@@ -124,8 +128,18 @@ class JobBatchTest {
         }
 
         @Override
-        public void reportFailingSets(FailingSetDiagram sets, int round) {
-            sets.streamSets().filter(set -> set.requests().get(0)).forEach(set -> setsOfFirstRequest.add(set.faults()));
+        public void readSets(ByteString diagram, SetSummary summary) {
+            diagramsBySummary
+                    .computeIfAbsent(summary, absent -> new ArrayList<>())
+                    .add(diagram);
+        }
+
+        @Override
+        public void reportFailingSets(SetSummary sets, int round) {
+            diagramsBySummary.getOrDefault(sets, List.of()).stream()
+                    .flatMap(diagram -> DiagramCodec.decompressDiagram(diagram).streamSets())
+                    .filter(set -> set.requests().get(0))
+                    .forEach(set -> setsOfFirstRequest.add(set.faults()));
         }
 
         @Override

@@ -1,4 +1,4 @@
-package org.ldfi.campaign.transfer;
+package org.ldfi.solver;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -11,10 +11,10 @@ import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
 /** The zlib format, at the level that keeps up with a gigabit link. */
-final class Compression {
+public final class Compression {
     private Compression() {}
 
-    static ByteString compressBytes(ByteString data) {
+    public static ByteString compressBytes(ByteString data) {
         Deflater deflater = new Deflater(Deflater.BEST_SPEED);
         ByteString.Output compressed = ByteString.newOutput();
         try (OutputStream output = new DeflaterOutputStream(compressed, deflater)) {
@@ -28,13 +28,22 @@ final class Compression {
     }
 
     /** @throws IOException if {@code compressed} is damaged, or holds more than {@code maxBytes} */
-    static ByteString decompressBytes(ByteString compressed, int maxBytes) throws IOException {
+    public static ByteString decompressBytes(ByteString compressed, int maxBytes) throws IOException {
         try (InputStream input = new InflaterInputStream(compressed.newInput())) {
             byte[] data = input.readNBytes(maxBytes + 1);
             if (data.length > maxBytes) {
                 throw new IOException("the compressed data holds more than " + maxBytes + " bytes");
             }
             return UnsafeByteOperations.unsafeWrap(data);
+        }
+    }
+
+    /** Decompresses what a process of this version has compressed. */
+    public static ByteString decompressTrustedBytes(ByteString compressed) {
+        try {
+            return decompressBytes(compressed, Integer.MAX_VALUE - 1);
+        } catch (IOException exception) {
+            throw new IllegalStateException("cannot decompress " + compressed.size() + " bytes", exception);
         }
     }
 }
