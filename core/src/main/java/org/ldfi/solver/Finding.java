@@ -1,14 +1,13 @@
 package org.ldfi.solver;
 
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.HashMap;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
@@ -54,8 +53,8 @@ public record Finding(
         current.forEach(finding -> findingsById.put(finding.id(), finding));
         return findingsById.values().stream()
                 .sorted(Comparator.comparing(finding -> finding.experiment().faults()))
-.toList();
-}
+                .toList();
+    }
 
     /** Returns {@code findings} with the numbers of their sets in {@code sets}. A restored or withdrawn finding may lack some there. */
     public static List<Finding> countSets(List<Finding> findings, FailingSetDiagram sets) {

@@ -1,5 +1,6 @@
 package org.ldfi.campaign.state;
 
+import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +23,6 @@ import org.ldfi.campaign.proto.VerdictProposal;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.proto.WorkerState;
 import org.ldfi.campaign.transfer.CampaignBlobs;
-import org.ldfi.solver.ScopeCheck;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchVersion;
 import org.ldfi.solver.SolverCodec;
@@ -218,6 +218,9 @@ public final class Campaign {
         }
         try {
             restartSearch(step, SearchVersion.hasCurrentEvidence(getHistoryVersion()));
+        } catch (UncheckedIOException exception) {
+            // The other coordinators keep the lineage.
+            throw exception;
         } catch (RuntimeException exception) {
             // The earlier version may have failed on the same result. Every coordinator would throw here on every
             // start.
@@ -239,16 +242,16 @@ public final class Campaign {
         int share = shares.computeShare(
                 getTenant().getPriority(), getSearch().getOptions().workerCount());
         if (hasCurrentSearch() && share != record.getWorkerShare()) {
+            getSearch().setWorkerShare(share);
             record.setWorkerShare(share);
             data.addWorkerShare(share);
-            getSearch().setWorkerShare(share);
         }
     }
 
     void applyDelay(long taskId, Step step) {
         if (running != null && hasCurrentSearch()) {
-            data.addDelayedTask(taskId);
             getSearch().markDelayed(taskId);
+            data.addDelayedTask(taskId);
             trackCompleteSize(step);
         }
     }
@@ -297,44 +300,8 @@ public final class Campaign {
         }
     }
 
-    /** Publishes a verdict if the search was already complete up to its size at the barrier, and has stayed so. */
     void applyVerdict(VerdictProposal proposal, Membership membership, Step step) {
-        int size = proposal.getCompleteUpTo();
-        if (running != null && !step.hasCurrentSearch()) {
-            if (!step.hasEndRecords() && getForeignReplay().inheritVerdict(proposal)) {
-                endCampaign(StopReason.STOP_REASON_COMPLETE, "", step);
-            }
-            return;
-        }
-        if (running == null
-                || size < 0
-                || size > getUnpublishedSize()
-                || !findUncheckedMembers(size, membership).isEmpty()
-                || (summary.hasCompleteUpTo() && size <= summary.getCompleteUpTo())
-                || record.getCompleteSizeIndexes(size) > proposal.getBarrierIndex()) {
-            return;
-        }
-        if (size < summary.getMaxFaults()) {
-            summary.setCompleteUpTo(size);
-            ProgressSampler.addSample(record, running.search(), getElapsedMs(step.timeMs()));
-        } else if (record.getLastResultIndex() <= proposal.getBarrierIndex()) {
-            verifications.removeLostWorkers(verifications.listLostWorkers(membership));
-            issueFinalVerdict(running.search(), step);
-        }
-    }
-
-    private void issueFinalVerdict(Search search, Step step) {
-        if (search.hasEmptyScope()) {
-            summary.setCompleteUpTo(0).setHasEmptyScope(true);
-            endCampaign(StopReason.STOP_REASON_UNTESTED, ScopeCheck.describeEmptyScope(search.getOptions()), step);
-        } else {
-            boolean isVerificationLate = verifications.isDue(step.timeMs()) && isOverTime(step.timeMs());
-            summary.setCompleteUpTo(summary.getMaxFaults());
-            endCampaign(
-                    isVerificationLate ? StopReason.STOP_REASON_MAX_DURATION : StopReason.STOP_REASON_COMPLETE,
-                    "",
-                    step);
-        }
+        new VerdictHandler(this, record).applyVerdict(proposal, membership, step);
     }
 
     void applyStop(StopProposal stop, Step step) {
@@ -421,9 +388,12 @@ public final class Campaign {
     void resumeCampaign(CampaignDefinition definition, Step step) {
         setChangeIndex(step.index());
         checkVersion(definition);
-        if (!canResume(definition, step)) {
-            return;
+        if (canResume(definition, step)) {
+            SearchGuard.runGuarded(this, step, () -> continueCampaign(definition, step));
         }
+    }
+
+    private void continueCampaign(CampaignDefinition definition, Step step) {
         record.clearIsEndPending()
                 .clearRecordedBytes()
                 .clearMayHaveEnded()
@@ -441,12 +411,14 @@ public final class Campaign {
             loadSearch();
             record.addAllProgress(data.reopenSections()).setOriginMs(step.timeMs() - summary.getElapsedMs());
             summary.clearVerdict().clearStopReason().clearStopMessage();
+            // Only the verdict on the largest size ends a campaign, so it must be issued again.
+            CompleteSizes.withdrawSizes(record, summary.getMaxFaults() - 1);
             switchSearchVersion(step);
             restartSearchIfDue();
         }
         if (definition.getMaxExperiments() != record.getMaxExperiments()) {
-            data.addBudgetChange(definition.getMaxExperiments());
             getSearch().setMaxExperiments(CampaignData.toLimit(definition.getMaxExperiments()));
+            data.addBudgetChange(definition.getMaxExperiments());
         }
         record.setMaxExperiments(definition.getMaxExperiments())
                 .setMaxDurationMs(definition.getMaxDurationMs())
@@ -495,7 +467,18 @@ public final class Campaign {
         return record.getSearchVersion() != 0 ? record.getSearchVersion() : record.getForeignSearchVersion();
     }
 
-    void loadSearch() {
+    /** Replaces a search that has failed: by a replay of its history or, without {@code replays}, by one that only counts its experiments. */
+    void reloadSearch(boolean replays) {
+        discardReplay();
+        data.reopenSections();
+        if (!replays) {
+            record.clearSearchVersion().clearForeignSearchVersion();
+        }
+        loadSearch();
+        data.extendExperiments(getSearch());
+    }
+
+    private void loadSearch() {
         Search search;
         if (hasCurrentSearch()) {
             search = getReplay().finishReplay();

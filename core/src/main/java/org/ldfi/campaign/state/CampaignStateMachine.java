@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.ArchiveStore;
@@ -86,7 +87,9 @@ public final class CampaignStateMachine {
         }
         timeMs = Math.max(timeMs, whole.getTimeMs());
         Step step = new Step(index, timeMs, whole.getSearchVersion(), whole.getFormatVersion());
-        runningCampaignsById.values().forEach(campaign -> campaign.followSearchVersion(step));
+        runningCampaignsById
+                .values()
+                .forEach(campaign -> runIfRunning(campaign, step, () -> campaign.followSearchVersion(step)));
         if (step.hasGroups()) {
             groups.adoptCampaigns(campaignsById.values());
         }
@@ -108,9 +111,12 @@ public final class CampaignStateMachine {
         }
         WorkerShares shares = new WorkerShares(runningCampaignsById.values());
         for (Campaign campaign : runningCampaignsById.values()) {
-            campaign.updateWorkerShare(shares);
-            campaign.finishEntry();
+            runIfRunning(campaign, step, () -> {
+                campaign.updateWorkerShare(shares);
+                campaign.finishEntry();
+            });
         }
+        runningCampaignsById.values().removeIf(campaign -> !campaign.isRunning());
         return outcomes;
     }
 
@@ -269,9 +275,13 @@ public final class CampaignStateMachine {
                 getCampaign(command.getReplayCampaignId()).replayPart();
             case END_PART ->
                 putCampaign(getCampaign(command.getEndPart().getCampaignId()).applyEndPart(command.getEndPart(), step));
-            case DELAYED_TASK ->
-                getCampaign(command.getDelayedTask().getCampaignId())
-                        .applyDelay(command.getDelayedTask().getTaskId(), step);
+            case DELAYED_TASK -> {
+                Campaign campaign = getCampaign(command.getDelayedTask().getCampaignId());
+                runIfRunning(
+                        campaign,
+                        step,
+                        () -> campaign.applyDelay(command.getDelayedTask().getTaskId(), step));
+            }
             case KIND_NOT_SET -> {}
         }
         return Empty.getDefaultInstance();
@@ -279,9 +289,19 @@ public final class CampaignStateMachine {
 
     private Disposition applyReport(TaskReport report, WorkerIdentity worker, Step step) {
         Campaign campaign = campaignsById.get(report.getCampaignId());
-        return campaign == null
-                ? Disposition.DISPOSITION_DISCARDED
-                : campaign.applyReport(report, worker, membership, step);
+        if (campaign == null) {
+            return Disposition.DISPOSITION_DISCARDED;
+        }
+        Supplier<Disposition> action = () -> campaign.applyReport(report, worker, membership, step);
+        return campaign.isRunning()
+                ? SearchGuard.callGuarded(campaign, step, Disposition.DISPOSITION_DISCARDED, action)
+                : action.get();
+    }
+
+    private static void runIfRunning(Campaign campaign, Step step, Runnable action) {
+        if (campaign.isRunning()) {
+            SearchGuard.runGuarded(campaign, step, action);
+        }
     }
 
     private SubmitReply applySubmission(Submission submission, Step step, PreparedSearches searches) {
@@ -327,7 +347,7 @@ public final class CampaignStateMachine {
     private void applyStop(StopProposal stop, Step step) {
         Campaign campaign = getCampaign(stop.getCampaignId());
         if (stop.getExtent() == StopExtent.STOP_EXTENT_PART) {
-            campaign.applyStop(stop, step);
+            runIfRunning(campaign, step, () -> campaign.applyStop(stop, step));
             return;
         }
         CampaignGroup group = groups.getGroup(campaign.getId());
@@ -336,7 +356,9 @@ public final class CampaignStateMachine {
         } else {
             group.markCancelled();
         }
-        group.listCampaignIds().forEach(campaignId -> getCampaign(campaignId).applyStop(stop, step));
+        group.listCampaignIds().stream()
+                .map(this::getCampaign)
+                .forEach(part -> runIfRunning(part, step, () -> part.applyStop(stop, step)));
     }
 
     private void checkCampaignLimit(Step step) {
@@ -376,7 +398,8 @@ public final class CampaignStateMachine {
     private void applyVerdict(VerdictProposal proposal, Step step) {
         if (proposal.getMembershipVersion() == membership.getVersion()
                 && membership.getMemberCount() >= membership.getMinWorkers()) {
-            getCampaign(proposal.getCampaignId()).applyVerdict(proposal, membership, step);
+            Campaign campaign = getCampaign(proposal.getCampaignId());
+            runIfRunning(campaign, step, () -> campaign.applyVerdict(proposal, membership, step));
         }
     }
 

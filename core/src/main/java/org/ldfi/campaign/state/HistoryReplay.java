@@ -1,7 +1,9 @@
 package org.ldfi.campaign.state;
 
 import com.google.protobuf.ByteString;
+import java.io.UncheckedIOException;
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.HistoryItem;
 import org.ldfi.campaign.transfer.ResultPayloads;
 import org.ldfi.solver.Search;
@@ -14,6 +16,7 @@ final class HistoryReplay {
 
     private final Search search;
     private final Iterator<ByteString> items;
+    private @Nullable RuntimeException failure;
 
     HistoryReplay(Search search, Iterator<ByteString> items) {
         this.search = search;
@@ -21,11 +24,22 @@ final class HistoryReplay {
     }
 
     boolean isFinished() {
-        return !items.hasNext();
+        return failure != null || !items.hasNext();
     }
 
+    /** A replay is a cache that not every coordinator has, so only {@link #finishReplay} throws a failure of the search. */
     void applyPart() {
-        for (long byteCount = 0; byteCount < PART_BYTES && items.hasNext(); ) {
+        try {
+            applyItems();
+        } catch (UncheckedIOException exception) {
+            throw exception;
+        } catch (RuntimeException exception) {
+            failure = exception;
+        }
+    }
+
+    private void applyItems() {
+        for (long byteCount = 0; byteCount < PART_BYTES && !isFinished(); ) {
             ByteString encoded = items.next();
             byteCount += encoded.size();
             HistoryItem item = SolverCodec.parseMessage(HistoryItem.parser(), encoded);
@@ -45,6 +59,9 @@ final class HistoryReplay {
     Search finishReplay() {
         while (!isFinished()) {
             applyPart();
+        }
+        if (failure != null) {
+            throw failure;
         }
         return search;
     }

@@ -2,7 +2,6 @@ package org.ldfi.campaign.state;
 
 import java.util.BitSet;
 import java.util.Objects;
-import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.proto.AttemptFailure;
 import org.ldfi.campaign.proto.CampaignRecord;
 import org.ldfi.campaign.proto.CampaignSummary;
@@ -122,19 +121,7 @@ final class ReportHandler {
         if (!step.hasCurrentSearch()) {
             return inheritResult(report, step);
         }
-        Search.Effect effect;
-        try {
-            effect = search.applyResult(ResultPayloads.decodeResult(result, report.getIsCompressed()));
-        } catch (RuntimeException exception) {
-            // Every coordinator would throw here on every start. The history excludes this result, so it replays.
-            campaign.loadSearch();
-            campaign.endCampaign(
-                    StopReason.STOP_REASON_INTERNAL_ERROR,
-                    "the search failed on the result of task " + result.getTaskId() + ": "
-                            + Futures.describeFailure(exception),
-                    step);
-            return Disposition.DISPOSITION_DISCARDED;
-        }
+        Search.Effect effect = search.applyResult(ResultPayloads.decodeResult(result, report.getIsCompressed()));
         boolean isFirst = !countedTaskIds.get((int) result.getTaskId());
         if (effect == Search.Effect.IGNORED) {
             return isFirst ? Disposition.DISPOSITION_DISCARDED : classifyCopy(report);

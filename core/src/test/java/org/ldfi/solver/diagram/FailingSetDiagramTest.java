@@ -102,6 +102,37 @@ class FailingSetDiagramTest {
     }
 
     @Test
+    void unitingDiagramsAtOnceGivesTheSameBytesAsAddingThemInOrder() {
+        checkSamples((sample, random) -> {
+            List<FailingSetDiagram> diagrams = new ArrayList<>(List.of(sample.builder.build()));
+            for (int count = random.nextInt(8); count > 0; count--) {
+                FailingSetDiagram diagram =
+                        random.nextInt(5) == 0 ? diagrams.get(0) : new Sample(random).builder.build();
+                sample.builder.addDiagram(diagram);
+                diagrams.add(DiagramCodec.decompressDiagram(DiagramCodec.compressDiagram(diagram)));
+            }
+
+            assertThat(DiagramCodec.encodeDiagram(DiagramUnion.uniteDiagrams(diagrams)))
+                    .isEqualTo(DiagramCodec.encodeDiagram(sample.builder.build()));
+        });
+    }
+
+    @Test
+    void consecutiveRangesVisitEachSetOnce() {
+        checkSamples((sample, random) -> {
+            FailingSetDiagram diagram = sample.builder.build();
+            int rangeSize = 1 + random.nextInt(7);
+            List<FailingSet> sets = new ArrayList<>();
+            for (long offset = 0; offset < diagram.countSets(); offset += rangeSize) {
+                diagram.visitRange(offset, offset + rangeSize, sets::add);
+            }
+
+            assertThat(sets)
+                    .containsExactlyInAnyOrderElementsOf(diagram.streamSets().toList());
+        });
+    }
+
+    @Test
     void retainingADiagramKeepsTheCommonSets() {
         checkSamples((sample, random) -> {
             Sample other = new Sample(random);
