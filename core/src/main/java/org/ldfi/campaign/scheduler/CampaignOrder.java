@@ -73,45 +73,57 @@ final class CampaignOrder {
     /**
      * A short campaign between two rounds has no task for a moment. If a larger one then filled its slots with long
      * experiments, each of its rounds would wait for those to end; so its recent demand stays reserved, up to its share.
-     * The parts of one campaign reserve nothing from each other, since only the last one's end counts.
+     * The parts of one campaign reserve nothing from each other, since only the last one's end counts. A slot that is
+     * reserved from one priority is also reserved from the lower ones, which would otherwise take it.
      */
     boolean needsReservedSlot(TaskEntry entry, int liveSlotCount, long nowMs) {
         CampaignQueue queue = entry.queue;
         if (queues.size() == 1 || queue.estimateCostUs(entry.task) < RESERVATION_COST_LIMIT_US) {
             return false;
         }
-        if (isReservedForHigherPriority(queue, liveSlotCount, nowMs)) {
-            return true;
+        for (int costFactor = queue.share.costFactor; costFactor > 1; costFactor /= TenantShare.PRIORITY_FACTOR) {
+            if (isReservedForHigherPriority(costFactor, liveSlotCount, nowMs)) {
+                return true;
+            }
         }
-        int share = liveSlotCount / queues.size();
-        if (queue.slotLeaseCount < Math.max(1, share)) {
-            return false;
-        }
+        int tenantSlotCount = liveSlotCount / countTenants();
+        boolean holdsShare = queue.slotLeaseCount >= Math.max(1, tenantSlotCount / queue.share.campaignCount);
         int freeSlotCount = liveSlotCount;
         int missingCount = 0;
         for (CampaignQueue other : queues) {
             freeSlotCount -= other.slotLeaseCount;
-            if (!other.wholeKey.equals(queue.wholeKey)
-                    && other.isShort()
-                    && other.isRunning()
-                    && other.share.costFactor <= queue.share.costFactor) {
+            boolean hasClaim = holdsShare
+                    ? other.share.costFactor <= queue.share.costFactor
+                    : other.share.costFactor < queue.share.costFactor && !other.hasWork();
+            if (hasClaim && !other.wholeKey.equals(queue.wholeKey) && other.isShort() && other.isRunning()) {
+                int share = tenantSlotCount / other.share.campaignCount;
                 missingCount += Math.max(0, Math.min(share, other.updatePeakDemand(nowMs)) - other.slotLeaseCount);
             }
         }
         return missingCount > 0 && freeSlotCount <= missingCount;
     }
 
+    /** Also updates the {@code campaignCount} of each. */
+    private int countTenants() {
+        queues.forEach(queue -> queue.share.campaignCount = 0);
+        int tenantCount = 0;
+        for (CampaignQueue queue : queues) {
+            tenantCount += queue.share.campaignCount++ == 0 ? 1 : 0;
+        }
+        return tenantCount;
+    }
+
     /**
-     * Campaigns of a higher priority than {@code queue} keep their recent demand between rounds whatever their length, but
+     * Campaigns with a lower cost factor than {@code costFactor} keep their recent demand between rounds whatever their length, but
      * together no more than {@link WorkerShares#countPrioritySlots}. One that has a ready task competes for slots as usual.
      */
-    private boolean isReservedForHigherPriority(CampaignQueue queue, int liveSlotCount, long nowMs) {
+    private boolean isReservedForHigherPriority(int costFactor, int liveSlotCount, long nowMs) {
         int freeSlotCount = liveSlotCount;
         long heldCount = 0;
         long demand = 0;
         for (CampaignQueue other : queues) {
             freeSlotCount -= other.slotLeaseCount;
-            if (other.share.costFactor < queue.share.costFactor && other.isRunning()) {
+            if (other.share.costFactor < costFactor && other.isRunning()) {
                 heldCount += other.slotLeaseCount;
                 demand += other.hasWork() ? other.slotLeaseCount : other.updatePeakDemand(nowMs);
             }

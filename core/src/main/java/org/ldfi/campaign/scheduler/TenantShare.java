@@ -5,7 +5,7 @@ import org.ldfi.campaign.proto.Tenant;
 /** The worker time of one team's campaigns at one priority, for weighted start-time fair queueing. */
 final class TenantShare {
     /** A priority gets this many times the worker time of the next lower one. */
-    private static final int PRIORITY_FACTOR = 8;
+    static final int PRIORITY_FACTOR = 8;
 
     final Tenant tenant;
     /** The virtual time of a microsecond of worker time, which is lowest for the highest priority. */
@@ -14,6 +14,8 @@ final class TenantShare {
     long virtualTimeUs;
     /** The virtual time of the short campaign of this tenant that last got a lease. */
     long campaignVirtualTimeUs;
+    /** The running campaigns of this tenant, as {@link CampaignOrder} has last counted them. */
+    int campaignCount;
 
     TenantShare(Tenant tenant) {
         this.tenant = tenant;

@@ -38,6 +38,36 @@ class TenantShareTest {
         assertThat(measureShare(id)).isCloseTo(expectedShare, withinPercentage(10));
     }
 
+    /** The campaigns of the larger team stay below 20 minutes of worker time, so each has a reservation. */
+    @Test
+    void aTeamWithManyShortCampaignsGetsNoMoreThanAnother() {
+        long id = cluster.submit(defineCampaign("single", "one", Priority.PRIORITY_NORMAL));
+        IntStream.range(0, 9)
+                .forEach(index -> cluster.submit(defineCampaign("many-" + index, "many", Priority.PRIORITY_NORMAL)));
+        cluster.simulator.runFor(20 * DELAY_MS);
+
+        assertThat(measureShare(id)).isCloseTo(0.5, withinPercentage(10));
+    }
+
+    /** The third campaign waits for its only experiment, so slots are reserved for its next round. */
+    @ParameterizedTest
+    @CsvSource({"PRIORITY_HIGH", "PRIORITY_NORMAL"})
+    void aLowPriorityTakesNoSlotThatIsReservedFromANormalOne(Priority waitingPriority) {
+        long normalId = cluster.submit(defineCampaign("normal", "a", Priority.PRIORITY_NORMAL));
+        long lowId = cluster.submit(defineCampaign("low", "b", Priority.PRIORITY_LOW));
+        cluster.simulator.runFor(20 * DELAY_MS);
+        cluster.submit(defineCampaign("waiting", "c", waitingPriority).setExperimentDelayMs(100 * DELAY_MS));
+        cluster.simulator.runFor(2 * DELAY_MS);
+        long lowStartUs = cluster.getCampaign(lowId).getWorkerTimeUs();
+        long normalStartUs = cluster.getCampaign(normalId).getWorkerTimeUs();
+
+        cluster.simulator.runFor(15 * DELAY_MS);
+
+        assertThat((double) (cluster.getCampaign(normalId).getWorkerTimeUs() - normalStartUs)
+                        / (cluster.getCampaign(lowId).getWorkerTimeUs() - lowStartUs))
+                .isCloseTo(8, withinPercentage(20));
+    }
+
     /** All experiments of the night end together, just before the check has planned its next round. */
     @Test
     void aCheckOfAHigherPriorityFindsHalfOfTheWorkersIdleForItsSecondRound() {
