@@ -12,9 +12,11 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.model.InputException;
 import org.ldfi.model.TargetException;
+import org.ldfi.report.text.Formats;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -68,7 +70,7 @@ public final class Main {
             command.usage(err);
             return ExitCode.BAD_INPUT;
         }
-        err.println("ldfi: " + exception.getMessage());
+        printError("ldfi: " + exception.getMessage(), err);
         UnmatchedArgumentException.printSuggestions(exception, err);
         err.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
         return ExitCode.BAD_INPUT;
@@ -76,21 +78,21 @@ public final class Main {
 
     private static int reportFailure(Throwable failure, PrintWriter err) {
         if (failure instanceof InputException) {
-            err.println("ldfi: " + failure.getMessage());
+            printError("ldfi: " + failure.getMessage(), err);
             return ExitCode.BAD_INPUT;
         }
         if (failure instanceof IncompleteException) {
-            err.println("ldfi: incomplete: " + failure.getMessage());
+            printError("ldfi: incomplete: " + failure.getMessage(), err);
             return ExitCode.INCOMPLETE;
         }
         if (failure instanceof UnavailableException) {
-            err.println("ldfi: the coordinator is unavailable: " + failure.getMessage());
+            printError("ldfi: the coordinator is unavailable: " + failure.getMessage(), err);
             return ExitCode.INCOMPLETE;
         }
         if (failure instanceof TargetException) {
             // A signal stops the target, and decides the exit code.
             if (!InterruptNotice.isShuttingDown()) {
-                err.println("ldfi: the target gave no usable answer: " + failure.getMessage());
+                printError("ldfi: the target gave no usable answer: " + failure.getMessage(), err);
             }
             return ExitCode.INCOMPLETE;
         }
@@ -106,11 +108,16 @@ public final class Main {
                 .findFirst();
         if (ioFailure.isPresent()) {
             // A full disk is a fault of the machine, about which a stack trace says nothing.
-            err.println("ldfi: I/O error: " + ioFailure.get().getMessage());
+            printError("ldfi: I/O error: " + ioFailure.get().getMessage(), err);
             return ExitCode.INTERNAL_ERROR;
         }
-        err.print("ldfi: internal error: ");
-        failure.printStackTrace(err);
+        printError(
+                "ldfi: internal error: " + ExceptionUtils.getStackTrace(failure).stripTrailing(), err);
         return ExitCode.INTERNAL_ERROR;
+    }
+
+    /** A message may quote a stored directory or another client's campaign, so only its line breaks and tabs stay. */
+    private static void printError(String message, PrintWriter err) {
+        err.println(Formats.sanitizeLines(message));
     }
 }

@@ -10,6 +10,7 @@ import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.Subcommand;
 import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.model.InputException;
+import org.ldfi.report.text.Formats;
 import picocli.CommandLine.Option;
 
 /** A command on a cluster directory. */
@@ -33,7 +34,8 @@ abstract class DirectoryCommand extends Subcommand {
         } catch (FileSystemException e) {
             throw new InputException(String.valueOf(e.getMessage()), e);
         } catch (UnavailableException e) {
-            getErr().println("ldfi: the cluster is unavailable: " + e.getMessage());
+            getErr().println("ldfi: the cluster is unavailable: "
+                    + Formats.sanitizeLines(String.valueOf(e.getMessage())));
             return ExitCode.INCOMPLETE;
         }
     }

@@ -64,4 +64,9 @@ public final class Formats {
     public static String sanitizeText(String text) {
         return CONTROL_CHARACTER.matcher(text).replaceAll(" ");
     }
+
+    /** As {@link #sanitizeText}, but keeps line feeds and tabs. */
+    public static String sanitizeLines(String text) {
+        return text.replaceAll("[\\p{Cc}&&[^\n\t]]", " ");
+    }
 }
