@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cluster.tls.ServerCertificate;
@@ -24,7 +25,7 @@ final class DashboardCommand extends Subcommand {
     @Option(
             names = "--bind",
             paramLabel = "ADDRESS",
-            description = "The address to listen on. Default: loopback. Any other needs TLS and a token.")
+            description = "The address to listen on. Default: loopback. Any other needs TLS and --token-file.")
     private InetAddress address = InetAddress.getLoopbackAddress();
 
     @Option(names = "--port", paramLabel = "N", description = "0 selects a free port. Default: 8470.")
@@ -39,7 +40,8 @@ final class DashboardCommand extends Subcommand {
     @Option(
             names = "--token-file",
             paramLabel = "FILE",
-            description = "A file with the token that a browser must give as its password, with any user name.")
+            description =
+                    "A file with the token that a browser must give as its password, with any user name. Default: a random token, in the printed URL.")
     private @Nullable Path tokenFile;
 
     @Override
@@ -50,13 +52,13 @@ final class DashboardCommand extends Subcommand {
                 certificateFile == null || keyFile == null
                         ? null
                         : new ServerCertificate(certificateFile, keyFile).createSslContext(),
-                tokenFile == null ? null : readToken(tokenFile));
+                tokenFile == null ? UUID.randomUUID().toString() : readToken(tokenFile));
         DashboardServer server = new DashboardServer(
                 settings,
                 new DashboardStatus(clusterOption::openConnection),
                 new DashboardReports(clusterOption::openConnection),
                 getErr());
-        getOut().println(server.start());
+        getOut().println(server.start(tokenFile == null));
         getErr().println("The dashboard runs until you press Ctrl-C.");
         new CountDownLatch(1).await();
         return ExitCode.OK;

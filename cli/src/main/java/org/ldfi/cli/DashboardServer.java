@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
+import org.apache.commons.text.StringEscapeUtils;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.model.InputException;
@@ -28,16 +29,32 @@ record DashboardServer(Settings settings, DashboardStatus status, DashboardRepor
     private static final int THREAD_COUNT = 32;
     private static final Pattern CAMPAIGN_PATH =
             Pattern.compile("/campaigns/(\\d{1,18})/(status\\.json|report\\.html)");
-    private static final Pattern LOOPBACK_HOST = Pattern.compile("(?i)(localhost|127(\\.\\d+){3}|\\[[0:]+1])(:\\d+)?");
+    private static final String ERROR_PAGE = """
+            <!DOCTYPE html>
+            <html lang="en">
+            <meta charset="utf-8">
+            <meta name="viewport" content="width=device-width, initial-scale=1">
+            <meta name="color-scheme" content="light dark">
+            <title>ldfi dashboard</title>
+            <link rel="icon" href="data:,">
+            <body style="font: 16px/1.5 system-ui, sans-serif; margin: 24px; overflow-wrap: anywhere">
+            <h1>No report</h1>
+            <p>%s</p>
+            <p><a href="../../">Open the overview</a></p>
+            """;
 
-    record Settings(
-            InetSocketAddress address,
-            @Nullable SSLContext sslContext,
-            @Nullable String token) {}
+    record Settings(InetSocketAddress address, @Nullable SSLContext sslContext, String token) {}
 
     private record Response(int code, String mediaType, String body) {
         static Response ofError(int code, String message) {
             return new Response(code, "text/plain", message);
+        }
+
+        /** Returns an error as a page, for a browser that has followed a link. */
+        Response toPage() {
+            return code == HttpURLConnection.HTTP_OK
+                    ? this
+                    : new Response(code, "text/html", ERROR_PAGE.formatted(StringEscapeUtils.escapeHtml4(body)));
         }
 
         static Response ofContent(String mediaType, String body) {
@@ -46,25 +63,29 @@ record DashboardServer(Settings settings, DashboardStatus status, DashboardRepor
     }
 
     /** Serves requests until the process ends, and returns the URL of the page. */
-    String start() throws IOException {
+    String start(boolean showsToken) throws IOException {
         String page = DashboardPage.renderPage();
         HttpServer server = bindServer();
         server.setExecutor(Executors.newFixedThreadPool(THREAD_COUNT));
-        HttpContext context =
-                server.createContext("/", exchange -> sendResponse(exchange, handleRequest(exchange, page)));
-        String token = settings.token();
-        if (token != null) {
-            context.setAuthenticator(new BasicAuthenticator("ldfi dashboard") {
-                @Override
-                public boolean checkCredentials(String userName, String password) {
-                    return MessageDigest.isEqual(password.getBytes(UTF_8), token.getBytes(UTF_8));
-                }
-            });
-        }
+        HttpContext context = server.createContext("/", exchange -> {
+            Response response = handleRequest(exchange, page);
+            sendResponse(
+                    exchange,
+                    exchange.getRequestURI().getPath().endsWith("/report.html") ? response.toPage() : response);
+        });
+        context.setAuthenticator(new BasicAuthenticator("ldfi dashboard") {
+            @Override
+            public boolean checkCredentials(String userName, String password) {
+                return MessageDigest.isEqual(
+                        password.getBytes(UTF_8), settings.token().getBytes(UTF_8));
+            }
+        });
         server.start();
+        String userInfo = showsToken ? "ldfi:" + settings.token() + "@" : "";
         String host = settings.address().getAddress().getHostAddress();
-        return (settings.sslContext() == null ? "http://" : "https://") + (host.contains(":") ? "[" + host + "]" : host)
-                + ":" + server.getAddress().getPort() + "/";
+        return (settings.sslContext() == null ? "http://" : "https://") + userInfo
+                + (host.contains(":") ? "[" + host + "]" : host) + ":"
+                + server.getAddress().getPort() + "/";
     }
 
     private HttpServer bindServer() {
@@ -84,12 +105,6 @@ record DashboardServer(Settings settings, DashboardStatus status, DashboardRepor
     }
 
     private Response handleRequest(HttpExchange exchange, String page) {
-        // Another site can resolve its own name to loopback, and its scripts could then read the responses.
-        String host = String.valueOf(exchange.getRequestHeaders().getFirst("Host"));
-        if (settings.token() == null && !LOOPBACK_HOST.matcher(host).matches()) {
-            return Response.ofError(
-                    HttpURLConnection.HTTP_FORBIDDEN, "a Host header other than loopback needs --token-file");
-        }
         if (!exchange.getRequestMethod().equals("GET")) {
             exchange.getResponseHeaders().set("Allow", "GET");
             return Response.ofError(HttpURLConnection.HTTP_BAD_METHOD, "the dashboard is read-only");
@@ -114,6 +129,7 @@ record DashboardServer(Settings settings, DashboardStatus status, DashboardRepor
         Matcher matcher = CAMPAIGN_PATH.matcher(path);
         if (matcher.matches()) {
             long campaignId = Long.parseLong(matcher.group(1));
+            status.checkLeader();
             return matcher.group(2).equals("status.json")
                     ? Response.ofContent("application/json", status.fetchCampaign(campaignId))
                     : Response.ofContent("text/html", reports.renderReport(campaignId));

@@ -1,17 +1,15 @@
 package org.ldfi.cli;
 
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
-import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.GroupStatus;
+import org.ldfi.campaign.UnavailableException;
 import org.ldfi.campaign.proto.CampaignSummary;
-import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.cluster.launch.ClusterReport;
 import org.ldfi.report.store.StoreJson;
 import org.ldfi.report.text.Formats;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -25,7 +23,7 @@ final class DashboardStatus {
     private final Supplier<ClusterConnection> connections;
     private final Object overviewLock = new Object();
     private ClusterConnection connection;
-    private String overview = "";
+    private JsonNode overview = StoreJson.MAPPER.missingNode();
     private long overviewExpiryNanos = System.nanoTime();
 
     DashboardStatus(Supplier<ClusterConnection> connections) {
@@ -34,32 +32,53 @@ final class DashboardStatus {
     }
 
     String fetchOverview() {
+        return getOverview().toString();
+    }
+
+    /** Fails at once where a call would wait for a leader. */
+    void checkLeader() {
+        if (!getOverview().path("has_leader").asBoolean()) {
+            throw new UnavailableException("no coordinator leads; the overview has the cause and the remedy");
+        }
+    }
+
+    private JsonNode getOverview() {
         synchronized (overviewLock) {
             if (System.nanoTime() - overviewExpiryNanos >= 0) {
-                overview = createOverview(getConnection()).toString();
+                overview = createOverview(getConnection());
                 overviewExpiryNanos = System.nanoTime() + OVERVIEW_LIFETIME.toNanos();
             }
             return overview;
         }
     }
 
+    /** Returns the whole campaign that has the part {@code campaignId}. */
     String fetchCampaign(long campaignId) {
-        ClusterConnection cluster = getConnection();
-        CampaignStatus status = cluster.getClient().getStatus(campaignId);
-        ObjectNode json = addTexts(StatusText.toJson(status), status.getSummary())
-                .put(
-                        "export_command",
-                        "ldfi export " + campaignId + " --cluster DIR --output "
-                                + DashboardReports.formatDirectoryName(campaignId));
-        if (!status.getSummary().getStopMessage().isEmpty()) {
-            json.withArrayProperty("messages").add(status.getSummary().getStopMessage());
+        GroupView view = GroupView.fetchView(getConnection().getClient(), campaignId);
+        GroupStatus group = view.group();
+        ObjectNode json = view.toJson(campaignId).setAll(describeGroup(group));
+        json.put(
+                "export_command",
+                "ldfi export " + group.getId() + " --cluster DIR --output "
+                        + DashboardReports.formatDirectoryName(group.getId()));
+        group.listSummaries().stream()
+                .map(CampaignSummary::getStopMessage)
+                .filter(message -> !message.isEmpty())
+                .distinct()
+                .forEach(json.withArrayProperty("messages")::add);
+        if (group.isDivided()) {
+            for (int index = 0; index < group.parts().size(); index++) {
+                ObjectNode part = (ObjectNode) json.get("parts").get(index);
+                group.parts()
+                        .get(index)
+                        .ifPresentOrElse(
+                                summary -> addTexts(part, summary),
+                                () -> part.put("state_text", view.describeMissingPart()));
+            }
+            GroupManifests.getManifest(group)
+                    .limits()
+                    .forEach(limit -> json.withArrayProperty("limits").add(limit.message()));
         }
-        StringWriter partsText = new StringWriter();
-        GroupView view = GroupView.fetchView(cluster.getClient(), campaignId);
-        if (view.group().isDivided()) {
-            view.printStatus(new PrintWriter(partsText));
-        }
-        partsText.toString().lines().forEach(json.putArray("part_lines")::add);
         return StoreJson.MAPPER.writeValueAsString(json);
     }
 
@@ -74,22 +93,58 @@ final class DashboardStatus {
     private static ObjectNode createOverview(ClusterConnection cluster) {
         ClusterReport report = cluster.inspectCluster();
         // The reasons for a missing leader must show, although no campaign can be listed then.
-        List<CampaignSummary> summaries =
-                report.term() == null ? List.of() : cluster.getClient().listCampaigns();
-        ObjectNode json = StoreJson.MAPPER.createObjectNode();
+        boolean hasLeader = report.term() != null;
+        List<GroupStatus> groups = hasLeader ? cluster.getClient().listGroups() : List.of();
+        ObjectNode json = StoreJson.MAPPER.createObjectNode().put("has_leader", hasLeader);
         json.set("cluster", StoreJson.MAPPER.<ObjectNode>valueToTree(report).without("nodes"));
         ArrayNode running = json.putArray("running");
         ArrayNode ended = json.putArray("ended");
-        for (CampaignSummary summary : summaries.stream()
-                .sorted(Comparator.comparingLong(CampaignSummary::getCampaignId).reversed())
-                .toList()) {
-            if (summary.getStopReason() == StopReason.STOP_REASON_NONE) {
-                running.insert(0, addTexts(StatusText.toJson(summary), summary));
+        for (int index = groups.size() - 1; index >= 0; index--) {
+            GroupStatus group = groups.get(index);
+            if (group.isRunning()) {
+                running.insert(0, describeGroup(group));
             } else if (ended.size() < MAX_ENDED_COUNT) {
-                ended.add(addTexts(StatusText.toJson(summary), summary));
+                ended.add(describeGroup(group));
             }
         }
-        return json.put("ended_count", summaries.size() - running.size());
+        return json.put("ended_count", groups.size() - running.size());
+    }
+
+    private static ObjectNode describeGroup(GroupStatus group) {
+        List<CampaignSummary> parts = group.listSummaries();
+        CampaignSummary first = parts.get(0);
+        if (!group.isDivided()) {
+            return addTexts(StatusText.toJson(first), first);
+        }
+        long experimentCount =
+                parts.stream().mapToLong(CampaignSummary::getExperimentCount).sum();
+        long endEpochMs = parts.stream()
+                .mapToLong(part -> part.getSubmittedAtEpochMs() + part.getElapsedMs())
+                .max()
+                .orElseThrow();
+        return GroupView.toJson(group)
+                .put("part_count", group.parts().size())
+                .put("team", first.getTenant().getTeam())
+                .put("priority", TenantOptions.formatPriority(first.getTenant().getPriority()))
+                .put(
+                        "max_faults",
+                        parts.stream()
+                                .mapToInt(CampaignSummary::getMaxFaults)
+                                .max()
+                                .orElseThrow())
+                .put(
+                        "finding_count",
+                        parts.stream()
+                                .mapToLong(CampaignSummary::getConfirmedFindingCount)
+                                .sum())
+                .put("experiment_count", experimentCount)
+                .put("state_text", GroupResult.describeState(group))
+                .put(
+                        "progress_text",
+                        (parts.size() - group.listRunningIds().size()) + " of "
+                                + Formats.formatCount(group.parts().size(), "part") + " ended, "
+                                + Formats.formatCount(experimentCount, "experiment"))
+                .put("duration_text", Formats.formatDuration((double) (endEpochMs - first.getSubmittedAtEpochMs())));
     }
 
     private static ObjectNode addTexts(ObjectNode json, CampaignSummary summary) {

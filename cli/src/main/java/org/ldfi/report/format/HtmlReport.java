@@ -30,6 +30,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class HtmlReport {
     public static final String FILE_NAME = CampaignDirectory.HTML_FILE;
 
+    private static final String DATA_START = "<script id=\"report-data\" type=\"application/json\">";
+
     /** In dependency order; they share one scope. */
     private static final List<String> SCRIPT_NAMES = List.of(
             "dom.js",
@@ -52,14 +54,30 @@ public final class HtmlReport {
     public static void write(Report report, FlowDependencies dependencies, boolean isPart, OutputStream output)
             throws IOException {
         String script = readScripts(SCRIPT_NAMES);
-        // JSON has '<' only inside strings, where the escape means the same and cannot end the element.
-        String data = StoreJson.MAPPER
-                .writeValueAsString(
-                        createData(report, dependencies).put("campaign_link", isPart ? "../../" + FILE_NAME : null))
-                .replace("<", "\\u003c");
+        String data =
+                formatData(createData(report, dependencies).put("campaign_link", isPart ? "../../" + FILE_NAME : null));
         String page =
                 readResource("page.html").formatted(computeSha256(script), readResource("report.css"), data, script);
         output.write(page.getBytes(UTF_8));
+    }
+
+    /**
+     * Returns a part's {@code page} with the verdict of the whole campaign as its headline, and the part's own below that.
+     *
+     * @param verdict the label of the verdict, or "running"
+     */
+    public static String replaceVerdict(String page, String verdict, String verdictText, String campaignLink) {
+        int start = page.indexOf(DATA_START) + DATA_START.length();
+        int end = page.indexOf("</script>", start);
+        ObjectNode data = (ObjectNode) StoreJson.MAPPER.readTree(page.substring(start, end));
+        data.set("part_verdict_text", data.get("verdict_text"));
+        data.put("verdict_text", verdictText).put("campaign_verdict", verdict).put("campaign_link", campaignLink);
+        return page.substring(0, start) + formatData(data) + page.substring(end);
+    }
+
+    /** JSON has '<' only inside strings, where the escape means the same and cannot end the element. */
+    private static String formatData(ObjectNode data) {
+        return StoreJson.MAPPER.writeValueAsString(data).replace("<", "\\u003c");
     }
 
     private static ObjectNode createData(Report report, FlowDependencies dependencies) {

@@ -24,10 +24,18 @@ function renderHeadline(id, tone, name, title, statistics, ...details) {
 }
 
 function getTone(campaign) {
-  return TONES_BY_VERDICT[campaign.verdict] ?? 'accent';
+  return TONES_BY_VERDICT[campaign.verdict] ?? (campaign.state === 'running' ? 'accent' : 'impaired');
 }
 
+function renderState(campaign) {
+  return createElement(`span.badge.${getTone(campaign)}`, {}, campaign.state_text);
+}
+
+/** A campaign's page has the reports of its parts. */
 function renderReportLink(campaign) {
+  if (campaign.part_count !== undefined) {
+    return createElement('a', {href: `#campaign-${campaign.id}`}, formatCount(campaign.part_count, 'part'));
+  }
   return campaign.state === 'ended' && createElement('a.report-link', {href: `campaigns/${campaign.id}/report.html`}, 'Open the report');
 }
 
@@ -35,7 +43,7 @@ function renderCampaigns(campaigns, ...lastColumns) {
   return renderTable([
     ['campaign', campaign => createElement('a', {href: `#campaign-${campaign.id}`}, `Campaign ${campaign.id}`)],
     ['target', campaign => campaign.target],
-    ['state', campaign => createElement(`span.badge.${getTone(campaign)}`, {}, campaign.state_text)],
+    ['state', renderState],
     ['findings', campaign => formatNumber(campaign.finding_count)],
     ...lastColumns,
   ], campaigns);
@@ -49,36 +57,49 @@ function renderQueues(campaigns) {
   });
 }
 
-function renderOverview({cluster, running, ended, ended_count: endedCount}) {
+function renderOverview({cluster, running, ended, ended_count: endedCount, has_leader: hasLeader}) {
   const isHealthy = cluster.state === 'healthy';
   return [
     renderHeadline('health', isHealthy ? 'good' : 'bad', cluster.state,
       isHealthy ? 'The cluster can issue verdicts' : 'The cluster issues no verdict',
-      [[cluster.live_worker_count, 'live workers'], [cluster.min_workers, 'required workers'], [cluster.running_campaign_count, 'running campaigns']],
+      [[cluster.live_worker_count, 'live workers'], [cluster.min_workers, 'required workers'], [cluster.running_campaign_count, 'running campaigns and parts']],
       cluster.blockers.map(({reason, remedy}) => createElement('p.callout', {}, reason, createElement('br', {}), createElement('b', {}, 'Remedy: '), remedy))),
+    !hasLeader && createSection('no-leader', 'Campaigns', 'Only a leader can list the campaigns and serve their reports. They return when the cluster has one.'),
     renderQueues(running),
     endedCount > 0 && createSection('ended', 'Ended campaigns', `The last ${ended.length} of ${formatNumber(endedCount)}, by submission.`,
       renderCampaigns(ended, ['team', campaign => campaign.team], ['duration', campaign => campaign.duration_text], ['report', renderReportLink])),
   ];
 }
 
+function renderParts({parts, limits = []}) {
+  return createSection('parts', 'Parts', 'The verdict above is that of all of them.',
+    renderTable([
+      ['part', part => part.name],
+      ['state', part => part.id === undefined ? part.state_text : renderState(part)],
+      ['findings', part => part.id !== undefined && formatNumber(part.finding_count)],
+      ['report', part => part.state === 'running' ? part.progress_text : renderReportLink(part)],
+    ], parts),
+    limits.map(limit => createElement('p.callout', {}, `Not covered: ${limit}`)));
+}
+
 function renderCampaign(campaign) {
   const isRunning = campaign.state === 'running';
+  const isDivided = campaign.parts !== undefined;
   return [
     renderHeadline('campaign', getTone(campaign), campaign.state_text, `Campaign ${campaign.id} on ${campaign.target}`,
       [[campaign.finding_count, 'findings'], [campaign.experiment_count, 'experiments'], [campaign.max_faults, 'maximum faults']],
       isRunning && createElement('p.muted', {}, campaign.progress_text),
       campaign.messages.map(message => createElement('p.callout', {}, message)),
-      !isRunning && createElement('p.muted', {}, renderReportLink(campaign),
+      !isRunning && createElement('p.muted', {}, isDivided ? 'Each part has a report below' : renderReportLink(campaign),
         '. It has no baseline and no accepted findings. Its commands need the directory from ', createElement('code', {}, campaign.export_command))),
     campaign.findings.length > 0 && createSection('findings', isRunning ? 'Findings so far' : 'Findings', 'Each with one of its fault sets.',
       renderTable([
         ['id', finding => createElement('code', {}, finding.id)],
+        ...isDivided ? [['part', finding => finding.part]] : [],
         ['reason', finding => finding.reason ?? finding.kind],
         ['faults', finding => finding.faults.length === 0 ? 'none' : finding.faults.map(fault => createElement('code.chip', {}, fault))],
       ], campaign.findings)),
-    campaign.part_lines.length > 0 && createSection('parts', 'All parts', 'This campaign is one part, and its verdict holds for that part alone.',
-      createElement('div.card.scope', {}, campaign.part_lines.map(line => createElement('p', {}, line)))),
+    isDivided && renderParts(campaign),
   ];
 }
 

@@ -37,7 +37,8 @@ class NavigationState {
   saveState(anchor = this.getAnchor()) {
     const views = Object.fromEntries([...this.viewsByName].map(([name, view]) => [name, view.getState()]));
     const fragment = encodeURIComponent(this.fixedAnchor ?? anchor);
-    const url = location.href.split('#')[0] + (fragment === '' ? '' : `#${fragment}`);
+    // A dashboard's address may hold credentials, which replaceState requires and location.href omits.
+    const url = document.URL.split('#')[0] + (fragment === '' ? '' : `#${fragment}`);
     history.replaceState({views, scrollY}, '', url);
   }
 

@@ -41,11 +41,12 @@ function formatInstant(instant) {
   return `${instant.slice(0, 10)} ${instant.slice(11, 16)} UTC`;
 }
 
-function getVerdictTone({result, still_failing_count: stillFailingCount, verdict_text: verdictText, passes_with_acceptances: isAccepted}) {
+function getVerdictTone({result, still_failing_count: stillFailingCount, verdict_text: verdictText, passes_with_acceptances: isAccepted,
+  campaign_verdict: campaignVerdict}) {
   if (isAccepted) {
     return 'neutral';
   }
-  if (result.verdict === 'bugs-found' || stillFailingCount > 0) {
+  if ((campaignVerdict ?? result.verdict) === 'bugs-found' || stillFailingCount > 0) {
     return 'bad';
   }
   return verdictText.startsWith('PASS') ? 'good' : 'impaired';
@@ -79,7 +80,10 @@ function renderVerdict(report) {
       warnings.length > leadingCount
         && createElement('a.badge.impaired', {href: '#scope'}, formatCount(warnings.length - leadingCount, 'warning')),
       renderTotals(report)),
-    report.campaign_link && createElement('p.muted', {id: 'campaign-link'}, 'This verdict covers one part of a campaign. See the ',
+    report.campaign_link && createElement('p.muted', {id: 'campaign-link'},
+      report.part_verdict_text === undefined
+        ? 'This verdict covers one part of a campaign. See the '
+        : `The counts and the rest of this page cover only this part (${report.part_verdict_text}). See the `,
       createElement('a', {href: report.campaign_link}, 'report of all parts'), '.'),
     report.problems.length > 0 && createElement('p.fault-scope', {},
       `Faults: ${report.facts.find(({label}) => label === 'faults').lines.join('; ')}.`),

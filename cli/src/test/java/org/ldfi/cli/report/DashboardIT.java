@@ -57,7 +57,7 @@ class DashboardIT {
         runLdfi("wait", endedId, "--cluster", cluster.getRoot()).assertExitCode(ExitCode.FINDINGS);
         URI url = startDashboard();
 
-        try (Browser browser = new Browser("chromium", "data:.*|" + Pattern.quote(url.toString()) + ".*")) {
+        try (Browser browser = openBrowser(url)) {
             browser.setWidth(Browser.DESKTOP_WIDTH);
             browser.getDriver().get(url.toString());
             waitForText(browser, "#health", "HEALTHY");
@@ -69,7 +69,8 @@ class DashboardIT {
             waitForText(browser, "#health", "DEGRADED", "Remedy: ");
             waitForText(browser, "#team-search", "Campaign " + runningId, "0 experiments");
             browser.assertReadable();
-            assertThat(sendRequest(url, "GET /campaigns/" + runningId + "/report.html", "localhost"))
+            assertThat(sendRequest(
+                            url, "GET /campaigns/" + runningId + "/report.html", "localhost", formatAuthorization(url)))
                     .contains(" 409 ", "still running");
 
             browser.clickElement("#ended a");
@@ -84,8 +85,53 @@ class DashboardIT {
             browser.getDriver().get(url.toString());
             cluster.close();
             waitForText(browser, "#health", "no coordinator leads");
+            waitForText(browser, "#no-leader", "Only a leader can list");
+            assertThat(sendRequest(
+                            url, "GET /campaigns/" + endedId + "/report.html", "localhost", formatAuthorization(url)))
+                    .contains(" 503 ", "<h1>No report</h1>", "the overview has the cause");
             dashboards.get(0).destroy();
             waitForText(browser, "#error", "This page is not current");
+        }
+    }
+
+    @Test
+    void campaignWithPartsHasTheVerdictOfTheWholeOnEveryPage() throws Exception {
+        cluster.startAll("--coordinators=1", "--workers=1");
+        Path mesh = Files.writeString(directory.resolve("mesh.yaml"), """
+                version: 2
+                zones: [a, b, c, d]
+                flows:
+                  browse: {entry: {call: edge.browse, attempts: 3, retry_on: [unavailable]}}
+                  pay: {entry: {call: edge.pay, attempts: 3, retry_on: [unavailable]}}
+                scopes:
+                  zone-loss: {given: 'zone-outage:b', fault_kinds: [crash]}
+                services:
+                  edge: {replicas: 4, endpoints: {browse: {}, pay: {steps: [{call: bank.pay}]}}}
+                  bank: {replicas: 4, endpoints: {pay: {}}}
+                """);
+        String id = submitCampaign(mesh, "--scope=zone-loss");
+        runLdfi("wait", id, "--cluster", cluster.getRoot()).assertExitCode(ExitCode.FINDINGS);
+        URI url = startDashboard();
+
+        try (Browser browser = openBrowser(url)) {
+            browser.setWidth(Browser.PHONE_WIDTH);
+            browser.getDriver().get(url.toString());
+            waitForText(browser, "#ended", "The last 1 of 1", "bugs-found", "2 parts");
+            browser.clickElement("#ended a");
+            waitForText(browser, "#campaign.bad", "BUGS-FOUND");
+            waitForText(browser, "#findings", "zone-outage:b");
+            waitForText(browser, "#parts", "browse", "no-bug");
+            browser.assertReadable();
+
+            browser.clickElement("#parts tr:first-child .report-link");
+            waitForText(browser, "#verdict.bad h1", "BUGS FOUND", "this is browse");
+            waitForText(browser, "#campaign-link", "PASS");
+            browser.clickElement("#campaign-link a");
+            browser.clickElement("#parts tr:last-child .report-link");
+            waitForText(browser, "#verdict h1", "this is pay");
+            assertThat(browser.getDriver().getPageSource())
+                    .contains("replay campaign-" + id + "/parts/pay.zone-loss.zone-outage-b ");
+            browser.assertNoProblems();
         }
     }
 
@@ -93,16 +139,19 @@ class DashboardIT {
     void serverRefusesOtherMethodsHostsAndTokens() throws IOException {
         cluster.runClusterCommand("init").assertExitCode(ExitCode.OK);
         URI url = startDashboard();
-        assertThat(sendRequest(url, "GET /", "localhost:1")).startsWith("HTTP/1.1 200");
-        assertThat(sendRequest(url, "GET /", "localhost.test")).startsWith("HTTP/1.1 403");
-        assertThat(sendRequest(url, "POST /", "localhost")).startsWith("HTTP/1.1 405");
-        assertThat(sendRequest(url, "GET /cluster.json", "localhost")).startsWith("HTTP/1.1 404");
+        String authorization = formatAuthorization(url);
+        assertThat(sendRequest(url, "GET /", "localhost:1", authorization)).startsWith("HTTP/1.1 200");
+        assertThat(sendRequest(url, "GET /", "localhost")).startsWith("HTTP/1.1 401");
+        assertThat(sendRequest(url, "GET /", "localhost.test")).startsWith("HTTP/1.1 401");
+        assertThat(sendRequest(url, "POST /", "localhost", authorization)).startsWith("HTTP/1.1 405");
+        assertThat(sendRequest(url, "GET /cluster.json", "localhost", authorization))
+                .startsWith("HTTP/1.1 404");
 
         URI secureUrl = startDashboard(
                 "--tls-certificate=" + getTlsDirectory().resolve("client.crt"),
                 "--tls-key=" + getTlsDirectory().resolve("client.key"),
                 "--token-file=" + Files.writeString(directory.resolve("token"), TOKEN + "\n"));
-        assertThat(secureUrl).hasScheme("https");
+        assertThat(secureUrl).hasScheme("https").hasNoUserInfo();
         assertThat(sendRequest(secureUrl, "GET /status.json", "localhost")).startsWith("HTTP/1.1 401");
         assertThat(sendRequest(secureUrl, "GET /", "localhost", formatAuthorization(TOKEN + "0")))
                 .startsWith("HTTP/1.1 401");
@@ -142,8 +191,8 @@ class DashboardIT {
         return cluster.getRoot().resolve("tls");
     }
 
-    private String submitCampaign(Path mesh, String teamOption) {
-        CommandResult result = runLdfi("submit", mesh, "--cluster", cluster.getRoot(), "--max-faults=1", teamOption);
+    private String submitCampaign(Path mesh, String option) {
+        CommandResult result = runLdfi("submit", mesh, "--cluster", cluster.getRoot(), "--max-faults=1", option);
         return result.assertExitCode(ExitCode.OK).out().strip();
     }
 
@@ -170,6 +219,15 @@ class DashboardIT {
         Browser.waitUntil(() -> assertThat(String.valueOf(browser.evaluateExpression(
                         "document.querySelector('" + selector + ":not([hidden])')?.textContent")))
                 .contains(texts));
+    }
+
+    private static Browser openBrowser(URI url) {
+        return new Browser(
+                "chromium", "data:.*|http://([^/]*@)?" + Pattern.quote(url.getHost() + ":" + url.getPort()) + "/.*");
+    }
+
+    private static String formatAuthorization(URI url) {
+        return formatAuthorization(url.getUserInfo().split(":", 2)[1]);
     }
 
     private static String formatAuthorization(String token) {

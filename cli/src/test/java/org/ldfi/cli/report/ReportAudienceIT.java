@@ -120,6 +120,21 @@ class ReportAudienceIT extends BrowserTestBase {
     }
 
     @Test
+    void reportOfSeveralPartsFitsAPhoneAndEachPartLinksBackToIt() {
+        browser.openReport(campaigns.root().resolve("parts"), PHONE_WIDTH, "#owner-nobody");
+
+        assertThat(browser.evaluateExpression("document.documentElement.scrollWidth <= innerWidth"))
+                .isEqualTo(true);
+        assertThat(browser.findElement("h1").getCssValue("border-left-color"))
+                .isNotEqualTo(browser.findElement("body").getCssValue("color"));
+        assertThat(browser.getText("body")).contains("names no team or service");
+        browser.clickElement("main a[href^='parts/']");
+        browser.clickElement("#campaign-link a");
+        assertThat(browser.getText("main")).contains("Parts");
+        assertThat(browser.getText("body")).doesNotContain("names no team or service");
+    }
+
+    @Test
     void linkToAnUnknownOwnerSaysSo() {
         browser.openReport(owned.path(), DESKTOP_WIDTH, "#owner-nobody");
 
