@@ -321,7 +321,7 @@ public final class CampaignStateMachine {
             checkCampaignLimit(step);
             campaign = Submissions.createCampaign(
                     ++lastCampaignId, definition, submission.getEpochMs(), pool, step, searches);
-        } else if (!Submissions.isSameCampaign(campaign.getDefinition(), definition)) {
+        } else if (!Submissions.isSameCampaign(campaign.getDefinition(), definition, step)) {
             campaign.discardReplay();
             throw new InputException("the submission key '" + definition.getSubmissionKey() + "' belongs to campaign "
                     + campaign.getId() + ", which has another target or other search options");

@@ -92,9 +92,21 @@ public final class Submissions {
     }
 
     /** Returns whether two definitions ask the same question, whatever their budgets, labels and tuning. */
-    static boolean isSameCampaign(CampaignDefinition first, CampaignDefinition second) {
-        return identifyTarget(first.getTarget()).equals(identifyTarget(second.getTarget()))
+    static boolean isSameCampaign(CampaignDefinition first, CampaignDefinition second, Step step) {
+        // Entries of earlier formats must meet no new refusal.
+        return !(step.hasGroups() && hasOtherRegistration(first, second))
+                && identifyTarget(first.getTarget()).equals(identifyTarget(second.getTarget()))
                 && identifyScope(first.getSearchOptions()).equals(identifyScope(second.getSearchOptions()));
+    }
+
+    /**
+     * Returns whether two definitions name different registered targets. Those may have one digest, which leaves out a
+     * command's directory because that differs between the workers' machines.
+     */
+    private static boolean hasOtherRegistration(CampaignDefinition first, CampaignDefinition second) {
+        return first.getTarget().getSpecification().isEmpty()
+                && second.getTarget().getSpecification().isEmpty()
+                && !first.getTarget().getName().equals(second.getTarget().getName());
     }
 
     /** Refuses to continue a campaign under another target version than its results have. */

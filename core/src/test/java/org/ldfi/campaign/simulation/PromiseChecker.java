@@ -367,6 +367,7 @@ final class PromiseChecker {
 
     private static List<Object> describeState(CampaignStateMachine state) {
         List<Object> parts = new ArrayList<>(state.getMembership().getRecords());
+        state.getGroups().getGroups().forEach(group -> parts.add(group.toRecord()));
         for (Campaign campaign : state.getCampaigns()) {
             parts.add(campaign.getStatus(state.getTimeMs()).build());
             EnumSet.range(ExportSection.EXPORT_SECTION_EXPERIMENTS, ExportSection.EXPORT_SECTION_REQUEST_CLASSES)
