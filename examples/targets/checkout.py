@@ -110,7 +110,7 @@ class Checkout:
 def main() -> None:
     is_idempotent = "--idempotent" in sys.argv[1:]
     version = "checkout-idempotent" if is_idempotent else "checkout"
-    promises = ("endpoint_behavior", "independent_attempts")
+    promises = ("structured", "attributes_traced", "endpoint_behavior", "independent_attempts")
     serve_experiments(lambda experiment: Checkout(experiment, is_idempotent).run_request(), version, promises)
 
 

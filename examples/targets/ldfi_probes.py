@@ -113,7 +113,7 @@ def trace_run(
     encoder = Encoder()
     evidence = {
         "version": version,
-        "structured": True,
+        # No handler is given the request.
         "attributes_traced": True,
         "spans": [encoder.encode_span(span, parent) for span, parent in root.walk_tree()],
     }
@@ -121,19 +121,27 @@ def trace_run(
 
 
 def serve_handlers(
-    handlers: dict[str, Handler], version: str, offers_probes: bool, deployment: Deployment | None = None
+    handlers: dict[str, Handler],
+    version: str,
+    offers_probes: bool,
+    deployment: Deployment | None = None,
+    is_structured: bool = False,
 ) -> None:
-    """Answers experiments and probes until the input ends. `handlers` has an entry for each `input` and for CLIENT."""
+    """Answers experiments and probes until the input ends. `handlers` has an entry for each `input` and for CLIENT.
+
+    `is_structured` declares the promise "structured". So does `offers_probes`, since these probes rest on it.
+    """
+    promises = {"structured": is_structured or offers_probes}
     build = identify_build(version)
     for line in sys.stdin:
         message = json.loads(line)
         answer: dict[str, Any]
         if "sessions" in message:
             # A structured target gets one invocation in each session.
-            traces = [trace_run(handlers, session[0], version, deployment) for session in message["sessions"]]
+            traces = [trace_run(handlers, session[0], version, deployment) | promises for session in message["sessions"]]
             answer = {"traces": traces}
         else:
-            answer = {**trace_run(handlers, message, version, deployment), "structured_probes": offers_probes}
+            answer = trace_run(handlers, message, version, deployment) | promises | {"structured_probes": offers_probes}
         if deployment:
             answer["fault_kinds"] = deployment.list_fault_kinds()
         write_answer({"id": message["id"], **build, **answer})

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+RULE_PROMISES = ("endpoint_behavior", "independent_attempts")
 STANDARD_ROOTS = [
     Path(sysconfig.get_path(name, vars={"platbase": sys.base_exec_prefix})).resolve()
     for name in ("stdlib", "platstdlib")
@@ -200,10 +201,14 @@ def serve_experiments(
 ) -> None:
     """Answers each input line with the span tree that `run_experiment` returns, until the input ends.
 
-    The root's result is "pass", or the reason for the failure. `promises` may hold "endpoint_behavior" and
-    "independent_attempts". `digests` is the answer's field of that name.
+    The root's result is "pass", or the reason for the failure. The target declares only the `promises` that you
+    name: "structured", "attributes_traced", "endpoint_behavior" and "independent_attempts". The last two include
+    "structured", and so does `digests`, which is the answer's field of that name.
     """
-    declared_promises = dict.fromkeys(promises, True)
+    names = set(promises)
+    if unknown_names := names - {"structured", "attributes_traced", *RULE_PROMISES}:
+        raise ValueError(f"unknown promises: {sorted(unknown_names)}")
+    rule_promises = {name: True for name in RULE_PROMISES if name in names}
     build = identify_build(version)
     for line in sys.stdin:
         message = json.loads(line)
@@ -214,9 +219,9 @@ def serve_experiments(
             "outcome": "pass" if root.result == "pass" else "fail",
             "reason": None if root.result == "pass" else root.result,
             **build,
-            "structured": True,
-            "attributes_traced": True,
-            "promises": declared_promises,
+            "structured": "structured" in names or bool(rule_promises or digests),
+            "attributes_traced": "attributes_traced" in names,
+            "promises": rule_promises,
             "digests": digests,
             "spans": [encoder.encode_span(span, parent) for span, parent in root.walk_tree()],
         }

@@ -56,7 +56,7 @@ def main() -> None:
         "bank.pay": lambda _: "ok",
         "catalog.get": lambda _: "ok",
     }
-    serve_handlers(handlers, "shop", "--no-probes" not in sys.argv[1:])
+    serve_handlers(handlers, "shop", "--no-probes" not in sys.argv[1:], is_structured=True)
 
 
 if __name__ == "__main__":

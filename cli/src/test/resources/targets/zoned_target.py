@@ -26,7 +26,9 @@ def run_structured_client(context: ldfi_probes.Context) -> str:
 
 
 if sys.argv[1] == "structured":
-    ldfi_probes.serve_handlers({"": run_structured_client, "db.get": lambda _: "ok"}, "1", False, DEPLOYMENT)
+    ldfi_probes.serve_handlers(
+        {"": run_structured_client, "db.get": lambda _: "ok"}, "1", False, DEPLOYMENT, is_structured=True
+    )
 else:
     ldfi_plain.serve_handlers(
         {"client": run_plain_client, "db": lambda _: "ok"}, deployment=DEPLOYMENT if sys.argv[1] == "plain" else None

@@ -26,6 +26,11 @@ public record LocalTargets(TargetFactory factory, Supplier<Target> opener) imple
     }
 
     @Override
+    public boolean isVerificationOptional() {
+        return factory.isVerificationOptional();
+    }
+
+    @Override
     public void verifyAnswers() throws TargetException {
         factory.verifyAnswers();
     }

@@ -31,7 +31,7 @@ class BaselineReuseTest {
             digests = {"client": "1", "services": {"stock": "1", "discount": "1", "payment": sys.argv[1]}}
             serve_experiments(
                 lambda experiment: Checkout(experiment, sys.argv[1] == "idempotent").run_request(),
-                promises=["endpoint_behavior"],
+                promises=["attributes_traced", "endpoint_behavior"],
                 digests=digests,
             )
             """;

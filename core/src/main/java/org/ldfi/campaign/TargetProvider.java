@@ -40,6 +40,11 @@ public interface TargetProvider {
             return false;
         }
 
+        /** Returns whether the answers also count if the campaign or this process ends before {@link #verifyAnswers}. */
+        default boolean isVerificationOptional() {
+            return false;
+        }
+
         /** Checks the answers so far, while no experiment runs. If they are invalid, a discovery starts the search again. */
         default void verifyAnswers() throws TargetException {}
 

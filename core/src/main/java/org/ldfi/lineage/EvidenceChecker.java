@@ -87,6 +87,10 @@ public final class EvidenceChecker {
             notes.otherPoints().stream()
                     .filter(point -> kinds.contains(point.kind()))
                     .forEach(points::add);
+            if (evidence.isRealTime()) {
+                // A fault that none of the repeated runs reached would have made the answer flaky.
+                points.addAll(experiment.faults().faults());
+            }
             return points;
         });
     }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param targetVersion the version that the target reported, if any
  * @param nondeterminism the target's own report that its runs differ; the run then neither passes nor gives a finding
  * @param notes set if and only if the target runs in real time; without its other points
+ * @param unreachedFaults the faults of a search's passing run in virtual time that met no attempt; null for other runs, and if a
+ *     release before 0.7.0 stored the judgement
  */
 public record Judgement(
         Outcome outcome,
@@ -19,7 +21,19 @@ public record Judgement(
         @Nullable Cause cause,
         @Nullable String targetVersion,
         @Nullable String nondeterminism,
-        @Nullable RunNotes notes) {
+        @Nullable RunNotes notes,
+        @Nullable FaultSet unreachedFaults) {
+    public Judgement(
+            Outcome outcome,
+            String reason,
+            long evidenceDigest,
+            @Nullable Cause cause,
+            @Nullable String targetVersion,
+            @Nullable String nondeterminism,
+            @Nullable RunNotes notes) {
+        this(outcome, reason, evidenceDigest, cause, targetVersion, nondeterminism, notes, null);
+    }
+
     public Judgement(
             Outcome outcome,
             String reason,
@@ -30,7 +44,12 @@ public record Judgement(
     }
 
     public Judgement withCause(Cause newCause) {
-        return new Judgement(outcome, reason, evidenceDigest, newCause, targetVersion, nondeterminism, notes);
+        return new Judgement(
+                outcome, reason, evidenceDigest, newCause, targetVersion, nondeterminism, notes, unreachedFaults);
+    }
+
+    public Judgement withUnreachedFaults(FaultSet faults) {
+        return new Judgement(outcome, reason, evidenceDigest, cause, targetVersion, nondeterminism, notes, faults);
     }
 
     /**
@@ -48,6 +67,11 @@ public record Judgement(
     /** Returns whether this is no pass only because the runs did not reach one of the faults. */
     public boolean hasUnreachedFault() {
         return notes != null && notes.hasUnreachedFault();
+    }
+
+    /** Returns whether this is a pass in virtual time that is known to have reached each of its faults. */
+    public boolean hasReachedAllFaults() {
+        return unreachedFaults != null && unreachedFaults.size() == 0;
     }
 
     /** Returns whether the target runs real processes, whose times and routing vary between runs. */

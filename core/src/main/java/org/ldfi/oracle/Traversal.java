@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.InputException;
 import org.ldfi.model.Request;
+import org.ldfi.model.RunJudge;
 import org.ldfi.model.RunJudge.JudgedRun;
 
 /** The state of an exhaustive search for one seed and request. */
@@ -57,7 +59,7 @@ final class Traversal {
 
     void runAllSizes() {
         try (RetryingRunner runner = new RetryingRunner(search.targetOpener(), search.judge())) {
-            runSet(runner, FaultSet.EMPTY);
+            runSet(runner, FaultSet.EMPTY, null);
         }
         while (!passingSets.isEmpty()) {
             parents = passingSets;
@@ -118,7 +120,7 @@ final class Traversal {
                         && set.countCrashes() <= search.maxCrashes()
                         && isFirstExtension(set, extension.point())
                         && !hasFailingSubset(set, 0)) {
-                    runSet(runner, set);
+                    runSet(runner, set, extension.point());
                 }
             }
         }
@@ -149,11 +151,15 @@ final class Traversal {
         return false;
     }
 
-    private void runSet(RetryingRunner runner, FaultSet set) {
+    private void runSet(RetryingRunner runner, FaultSet set, @Nullable Fault addedFault) {
         JudgedRun run = runner.runExperiment(new Experiment(seed, request, set.withAll(given)));
         experimentCount.increment();
         if (!run.passed()) {
             failingSets.add(set);
+        } else if (addedFault != null
+                && !run.reachedPoints().apply(List.of(addedFault.kind())).contains(addedFault)) {
+            throw new InputException(
+                    "fault set [" + set.withAll(given) + "]: " + RunJudge.describeUnreachedFault(addedFault));
         } else if (set.size() < search.maxFaults()) {
             passingSets.put(
                     set, internPoints(run.reachedPoints().apply(search.filter().kinds())));

@@ -1,8 +1,11 @@
 package org.ldfi.solver;
 
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
@@ -15,7 +18,7 @@ import org.ldfi.model.Outcome;
 public final class DeterminismCheck {
     private final ExperimentTable experiments;
     /** The experiments that have run in place of a probe. */
-    private final Map<Experiment, Judgement> wholeRunJudgements = new HashMap<>();
+    private final Map<Experiment, Judgement> wholeRunJudgements = new LinkedHashMap<>();
 
     private @Nullable String targetVersion;
     private @Nullable String disagreement;
@@ -28,6 +31,18 @@ public final class DeterminismCheck {
     @Nullable
     String getDisagreement() {
         return disagreement;
+    }
+
+    /** Returns the experiments, counted or in place of a probe, that {@linkplain Judgement#hasReachedAllFaults have reached all their faults}. */
+    List<Experiment> listReachingRuns() {
+        Stream<Experiment> countedRuns = IntStream.range(0, experiments.getExperimentCount())
+                .mapToObj(experiments::getCountedExperiment)
+                .filter(counted -> counted.judgement().hasReachedAllFaults())
+                .map(CountedExperiment::experiment);
+        Stream<Experiment> probedRuns = wholeRunJudgements.entrySet().stream()
+                .filter(run -> run.getValue().hasReachedAllFaults())
+                .map(Map.Entry::getKey);
+        return Stream.concat(countedRuns, probedRuns).toList();
     }
 
     /** Returns whether {@code judgement}, a result of {@code row}, agrees with the earlier results. */
@@ -47,7 +62,7 @@ public final class DeterminismCheck {
     }
 
     /** Returns whether none was {@code found}. */
-    private boolean recordDisagreement(@Nullable String found) {
+    boolean recordDisagreement(@Nullable String found) {
         if (disagreement == null) {
             disagreement = found;
         }

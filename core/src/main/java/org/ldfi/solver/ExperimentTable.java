@@ -178,6 +178,7 @@ final class ExperimentTable {
                 judgement.cause(),
                 judgement.targetVersion(),
                 judgement.nondeterminism(),
-                judgement.notes());
+                judgement.notes(),
+                judgement.unreachedFaults());
     }
 }

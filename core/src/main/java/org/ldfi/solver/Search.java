@@ -107,7 +107,7 @@ public final class Search {
 
         this.tasks = new TaskTable(maxExperiments, options.workerCount());
         this.conclusions = new Conclusions(options, experiments, notes, this::getRequestClasses);
-        this.host = new StrategyHost(options, experiments, tasks, notes, conclusions, isMesh);
+        this.host = new StrategyHost(options, experiments, tasks, notes, conclusions, determinismCheck, isMesh);
         this.scopeCheck = new ScopeCheck(options, host, run -> experiments.findJudgement(run) != null);
         inherited.forEachOrdered(this::inheritResult);
         if (getExperimentCount() > 0) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.CheckedEvidence;
@@ -12,6 +13,8 @@ import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Outcome;
@@ -140,13 +143,14 @@ public final class SearchWorker {
 
     private TaskResult.@Nullable WholeRun judgeWholeRun(TargetAnswer.Probed probed) {
         Experiment experiment = probed.probe().findWholeRun();
-        return experiment == null || experiment.faults().size() > options.maxFaults()
-                ? null
-                : new TaskResult.WholeRun(
-                        experiment,
-                        EvidenceChecker.checkEvidence(
-                                        experiment, probed.traces().get(0))
-                                .judgement());
+        if (experiment == null || experiment.faults().size() > options.maxFaults()) {
+            return null;
+        }
+        Evidence evidence = probed.traces().get(0);
+        CheckedEvidence checked = EvidenceChecker.checkEvidence(experiment, evidence);
+        Set<Fault> points = ScopeCheck.collectPoints(options, evidence, checked.root());
+        return new TaskResult.WholeRun(
+                experiment, addUnreachedFaults(checked.judgement(), experiment.faults(), points));
     }
 
     private TaskResult.Ran reduceEvidence(Task.Run task, Evidence evidence, boolean offersProbes, long elapsedMs) {
@@ -159,10 +163,29 @@ public final class SearchWorker {
         TargetProfile profile = task.experiment().equals(options.createProfileRun())
                 ? TargetProfile.of(evidence, checked, offersProbes, options.filter())
                 : null;
-        boolean passesWithoutPoints = checked.judgement().outcome() == Outcome.PASS
-                && ScopeCheck.collectPoints(options, evidence, checked.root()).isEmpty();
+        Judgement judgement = checked.judgement();
+        if (judgement.outcome() != Outcome.PASS) {
+            return new TaskResult.Ran(task.id(), judgement, observation, elapsedMs, profile, 0, null);
+        }
+        Set<Fault> points = ScopeCheck.collectPoints(options, evidence, checked.root());
         return new TaskResult.Ran(
-                task.id(), checked.judgement(), observation, elapsedMs, profile, 0, null, passesWithoutPoints);
+                task.id(),
+                addUnreachedFaults(judgement, task.experiment().faults(), points),
+                observation,
+                elapsedMs,
+                profile,
+                0,
+                null,
+                points.isEmpty());
+    }
+
+    /** No size rests on a pack, and a target in real time checks its own runs. */
+    private Judgement addUnreachedFaults(Judgement judgement, FaultSet faults, Set<Fault> reachedPoints) {
+        return judgement.outcome() != Outcome.PASS || judgement.isRealTime() || faults.size() > options.maxFaults()
+                ? judgement
+                : judgement.withUnreachedFaults(new FaultSet(faults.faults().stream()
+                        .filter(fault -> !reachedPoints.contains(fault))
+                        .toList()));
     }
 
     /** Returns the {@code missing-evidence} result of a task whose target repeatedly failed with {@code message}. */

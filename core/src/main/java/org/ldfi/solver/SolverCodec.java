@@ -286,6 +286,10 @@ public final class SolverCodec {
         if (judgement.notes() != null) {
             builder.setNotes(NotesCodec.encodeNotes(judgement.notes()));
         }
+        if (judgement.unreachedFaults() != null) {
+            builder.getUnreachedFaultsBuilder()
+                    .addAllFaultIds(judgement.unreachedFaults().getIds());
+        }
         if (judgement.targetVersion() != null) {
             builder.setTargetVersion(judgement.targetVersion());
         }
@@ -300,7 +304,10 @@ public final class SolverCodec {
                 message.hasCause() ? decodeCause(message.getCause()) : null,
                 message.hasTargetVersion() ? message.getTargetVersion() : null,
                 message.hasNondeterminism() ? message.getNondeterminism() : null,
-                message.hasNotes() ? NotesCodec.decodeNotes(message.getNotes()) : null);
+                message.hasNotes() ? NotesCodec.decodeNotes(message.getNotes()) : null,
+                message.hasUnreachedFaults()
+                        ? FaultSet.parse(message.getUnreachedFaults().getFaultIdsList())
+                        : null);
     }
 
     public static CauseMessage encodeCause(Cause cause) {

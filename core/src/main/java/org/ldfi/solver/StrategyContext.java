@@ -2,6 +2,7 @@ package org.ldfi.solver;
 
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
@@ -23,6 +24,11 @@ public interface StrategyContext {
     /** Hides the complete {@link InheritedRuns} from {@link #getJudgement}, and returns whether it showed any until now. */
     default boolean allowInheritedRunsAgain() {
         return false;
+    }
+
+    /** Returns the runs so far, of any strategy, that {@linkplain Judgement#hasReachedAllFaults have reached all their faults}. */
+    default List<Experiment> listReachingRuns() {
+        return List.of();
     }
 
     /** Returns the index of an experiment that has a result, in the order in which experiments were counted. */
@@ -82,6 +88,9 @@ public interface StrategyContext {
 
     /** Withdraws every reported set, because the target contradicted a promise. The user sees {@code reason}. */
     void withdrawConclusions(String reason);
+
+    /** Ends the search without a verdict, because no deterministic target with complete traces gives its results. */
+    void reportNondeterminism(String description);
 
     /** Withdraws every reported set without a notice, because the strategy is about to report the final ones. */
     void clearFailingSets();

@@ -28,6 +28,7 @@ final class StrategyHost implements StrategyContext {
     private final Conclusions conclusions;
     private final RunRequests requests;
     private final AuditBudget auditBudget;
+    private final DeterminismCheck determinismCheck;
     private final boolean isMesh;
     private final List<ByteString> deltas = new ArrayList<>();
 
@@ -49,7 +50,9 @@ final class StrategyHost implements StrategyContext {
             TaskTable tasks,
             NoteTable notes,
             Conclusions conclusions,
+            DeterminismCheck determinismCheck,
             boolean isMesh) {
+        this.determinismCheck = determinismCheck;
         this.isMesh = isMesh;
         this.options = options;
         this.planner = new SearchPlanner(options);
@@ -224,17 +227,23 @@ final class StrategyHost implements StrategyContext {
             return null;
         }
         // Of the inherited results, a guarded search needs the lineage and a finding needs the current cause. On real
-        // services, another version may also have injected the faults in another way. Release 0.1.0 gave their results
-        // neither notes nor a version.
+        // services, another version may also have injected the faults in another way. The pass of another target
+        // counts only if it is known to have reached its faults.
         Judgement judgement = experiments.getJudgement(row);
         return experiments.hasResult(row)
                         || learnedRows.get(row)
                         || (mode == SearchOptions.Mode.WHOLE_RUN
                                 && judgement.outcome() == Outcome.PASS
                                 && !judgement.isRealTime()
-                                && (isMesh || judgement.targetVersion() != null))
+                                && (isMesh
+                                        || (judgement.targetVersion() != null && judgement.unreachedFaults() != null)))
                 ? judgement
                 : null;
+    }
+
+    @Override
+    public List<Experiment> listReachingRuns() {
+        return determinismCheck.listReachingRuns();
     }
 
     @Override
@@ -326,6 +335,11 @@ final class StrategyHost implements StrategyContext {
     public void withdrawConclusions(String reason) {
         conclusions.addNotice(reason);
         conclusions.withdrawSets();
+    }
+
+    @Override
+    public void reportNondeterminism(String description) {
+        determinismCheck.recordDisagreement(description);
     }
 
     @Override

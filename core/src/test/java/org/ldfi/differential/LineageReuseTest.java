@@ -21,6 +21,7 @@ import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Promises;
+import org.ldfi.model.Request;
 import org.ldfi.model.RulePromises;
 import org.ldfi.model.Target;
 import org.ldfi.solver.CountedExperiment;
@@ -92,6 +93,30 @@ class LineageReuseTest {
 
         assertThat(warm.getNotices()).singleElement().asString().contains("the baseline's digest");
         OracleAnswers.ofMesh(changed, options).assertEqualSets(warm);
+    }
+
+    @Test
+    void changedLatencyOfACalleeIsNoViolation() {
+        SearchOptions options = new OptionsBuilder(List.of(Request.EMPTY), 2).build();
+        Search cold = runSearch(options, createTargetWithLatency(1), 1);
+
+        Search warm = runSearch(BaselineCampaigns.createWarmOptions(cold), createTargetWithLatency(2), 1);
+
+        assertThat(warm.getNotices()).isEmpty();
+        assertThat(warm.getPromises()).anyMatch(promise -> promise.startsWith(GuardedStrategy.DIGESTS_PROMISE));
+        new OracleAnswers(createTargetWithLatency(2), options).assertEqualSets(warm);
+    }
+
+    /** Only the digest of the callee covers the latency of its attempts. */
+    private static Target createTargetWithLatency(int latencyMs) {
+        Mesh mesh = MeshFile.parse("""
+                version: 1
+                network_latency_ms: %d
+                entry: {call: bank.pay, attempts: 2}
+                services:
+                  bank: {replicas: 2, endpoints: {pay: {}}}
+                """.formatted(latencyMs), "mesh");
+        return new Emulator(mesh, Map.of(Promises.CLIENT, "unchanged", "bank", "latency " + latencyMs))::run;
     }
 
     @Test

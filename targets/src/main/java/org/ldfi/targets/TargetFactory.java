@@ -48,6 +48,11 @@ public interface TargetFactory extends AutoCloseable {
         return false;
     }
 
+    /** Returns whether the answers also count if the campaign or this process ends before {@link #verifyAnswers}. */
+    default boolean isVerificationOptional() {
+        return false;
+    }
+
     /** Checks the answers so far, while no experiment runs. If they are invalid, it restarts the search of the joined campaign. */
     default void verifyAnswers() throws TargetException {}
 

@@ -31,7 +31,7 @@ class RootSpanNameIT {
                 step.set_result("true", 2)
                 return root.set_result("pass", 2)
 
-            serve_experiments(run_experiment, "1")
+            serve_experiments(run_experiment, "1", ["structured", "attributes_traced"])
             """;
 
     @Test

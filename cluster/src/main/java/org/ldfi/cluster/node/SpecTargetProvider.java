@@ -72,6 +72,11 @@ public record SpecTargetProvider(Function<PinnedTarget, TargetSpec> resolver, Me
         }
 
         @Override
+        public boolean isVerificationOptional() {
+            return delegate.isVerificationOptional();
+        }
+
+        @Override
         public void verifyAnswers() throws TargetException {
             delegate.verifyAnswers();
         }

@@ -509,6 +509,8 @@ public final class Campaign {
                 .clearWorkerShare()
                 .clearUnverifiedWorkers()
                 .clearHasLostVerification()
+                .clearRetriedPassCount()
+                .clearFirstRetriedFailure()
                 .setInheritedExperimentCount(data.getExperimentCount());
         return discardedCount;
     }
@@ -563,6 +565,7 @@ public final class Campaign {
         TaskReports.fillTotals(record, status.getSummaryBuilder().setElapsedMs(getElapsedMs(timeMs)));
         status.addAllNotices(targetChecks.listNotices())
                 .addAllNotices(discoveries.listNotices())
+                .addAllNotices(RetriedPasses.listNotices(record))
                 .setCoverage(discoveries.getCoverage());
         search.listGaps().forEach(gap -> status.getCoverageBuilder().addOpenGaps(CoverageCodec.encodeGap(gap)));
         ForeignReplay.fillStatus(status, record, search);

@@ -128,6 +128,7 @@ final class ReportHandler {
         }
         data.addResult(result, report.getIsCompressed());
         countedTaskIds.set((int) result.getTaskId());
+        RetriedPasses.countResult(record, result, failedAttempts.getFailures(result.getTaskId()));
         failedAttempts.removeTask(result.getTaskId());
         countResult(report, step);
         if (search.getStatus() == Search.Status.NONDETERMINISTIC) {

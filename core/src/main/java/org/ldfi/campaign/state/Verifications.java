@@ -66,7 +66,7 @@ public final class Verifications {
         } else if (report.getNeedsVerification()
                 && disposition == Disposition.DISPOSITION_COUNTED
                 && !record.getUnverifiedWorkersList().contains(worker)) {
-            record.addUnverifiedWorkers(worker);
+            record.addUnverifiedWorkers(worker).setIsVerificationOptional(report.getIsVerificationOptional());
         }
     }
 
@@ -100,7 +100,8 @@ public final class Verifications {
 
     /** States the missing verifications in the final {@code status}, if it has a conclusion that rests on them. */
     void fillStatus(CampaignStatus.Builder status) {
-        if (status.getSummary().getCompleteUpTo() == 0 && status.getFindingsCount() == 0) {
+        if (record.getIsVerificationOptional()
+                || (status.getSummary().getCompleteUpTo() == 0 && status.getFindingsCount() == 0)) {
             return;
         }
         if (record.getUnverifiedWorkersCount() > 0) {

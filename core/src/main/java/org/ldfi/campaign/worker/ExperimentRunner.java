@@ -165,7 +165,8 @@ final class ExperimentRunner {
                 ? Reports.ofFailure(FailureKind.FAILURE_KIND_TARGET, run.failure(), run.isFreshTarget())
                 : toReport(task, result);
         report.putAllBuildChecksums(run.buildChecksums())
-                .setNeedsVerification(run.acquired().factory().needsVerification());
+                .setNeedsVerification(run.acquired().factory().needsVerification())
+                .setIsVerificationOptional(run.acquired().factory().isVerificationOptional());
         Judgement judgement = result == null ? null : result.judgement();
         // A probe passes whatever the target did in it, so it shows nothing about this machine.
         if (control == null || (!task.experiment().isProbe() && recordIfPassed(judgement))) {

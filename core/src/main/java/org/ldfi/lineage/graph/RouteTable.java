@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.SpanKind;
 
-/** The <em>routes</em> of one graph: the {@code instance}, destination and {@code input} of each attempt of each handler. */
+/** The <em>routes</em> of one graph: the {@code instance}, destination, latency and {@code input} of each attempt of each handler. */
 final class RouteTable {
     private final long graphKey;
     private final SharedRules sharedRules;
@@ -31,8 +31,7 @@ final class RouteTable {
     static Action removeRoutes(Action action) {
         return replaceAttempts(action, attempt -> {
             SpanKind.Rpc rpc = (SpanKind.Rpc) attempt.kind();
-            return new SpanKind.Rpc(
-                    Long.toHexString(computeCalleeKey(attempt)), rpc.timeoutMs(), rpc.latencyMs(), null);
+            return new SpanKind.Rpc(Long.toHexString(computeCalleeKey(attempt)), rpc.timeoutMs(), 0, null);
         });
     }
 
@@ -44,7 +43,7 @@ final class RouteTable {
                     state, List.of(state.rule.getService(), SpanNames.getServiceName(rpc.instance())));
             return sharedRules.addRoute(
                     computeRouteKey(state.rule, attempt),
-                    new SharedRules.Route(rpc.instance(), rpc.destination(), rpc.input(), source));
+                    new SharedRules.Route(rpc.instance(), rpc.destination(), rpc.latencyMs(), rpc.input(), source));
         });
     }
 
@@ -70,7 +69,7 @@ final class RouteTable {
             return new SpanKind.Rpc(
                     route.instance(),
                     rpc.timeoutMs(),
-                    rpc.latencyMs(),
+                    route.latencyMs(),
                     route.input(),
                     rpc.endpoint(),
                     route.destination(),

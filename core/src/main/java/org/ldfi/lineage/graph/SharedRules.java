@@ -32,6 +32,7 @@ final class SharedRules {
     record Route(
             String instance,
             Destination destination,
+            long latencyMs,
             @Nullable String input,
             FactSource source) {}
 
@@ -96,6 +97,7 @@ final class SharedRules {
         return earlier == null
                 || (earlier.instance().equals(route.instance())
                         && earlier.destination().equals(route.destination())
+                        && earlier.latencyMs() == route.latencyMs()
                         && Objects.equals(earlier.input(), route.input()));
     }
 
@@ -122,6 +124,7 @@ final class SharedRules {
                     new Route(
                             message.getInstance(),
                             ActionCodec.decodeDestination(message.getDestination()),
+                            message.getLatencyMs(),
                             message.hasInput() ? message.getInput() : null,
                             decodeSource(message.getSource())));
         }
@@ -152,6 +155,7 @@ final class SharedRules {
             ReusableLineage.Route.Builder message = ReusableLineage.Route.newBuilder()
                     .setKey(key)
                     .setInstance(route.instance())
+                    .setLatencyMs(route.latencyMs())
                     .setSource(encodeSource(route.source(), guessFinder));
             Optional.ofNullable(route.input()).ifPresent(message::setInput);
             ActionCodec.encodeDestination(route.destination()).ifPresent(message::setDestination);

@@ -19,7 +19,10 @@ import org.ldfi.lineage.graph.proto.ReusableLineage;
  */
 record LineageReuse(ReusableLineage validFacts, List<Integer> guessIndexes, int unchangedCount) {
     static LineageReuse divideFacts(ReusableLineage baseline, Map<String, String> serviceDigests) {
+        // A campaign that a release before 0.7.0 defined holds each callee's latency among the facts of its callers.
+        boolean hasLatencies = baseline.getRoutesList().stream().allMatch(ReusableLineage.Route::hasLatencyMs);
         Set<String> unchangedServices = serviceDigests.entrySet().stream()
+                .filter(digest -> hasLatencies)
                 .filter(baseline.getServiceDigestsMap().entrySet()::contains)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());

@@ -77,6 +77,13 @@ final class CandidateGenerator {
         return remainingPairCount;
     }
 
+    /** Returns whether {@code set}, of the previous size, is a parent whose run did not reach {@code point}. */
+    boolean isUnreachedByParent(int[] set, int point) {
+        int parentId = parents.sets().findId(set);
+        return parentId != IntSequenceTable.ABSENT
+                && (point < 0 || !clauses.containsPoint(parents.clauseIds().getInt(parentId), point));
+    }
+
     /** Returns the next set of the current size that must run, or null if there is none left. */
     int @Nullable [] findNextCandidate() {
         while (true) {

@@ -81,6 +81,11 @@ final class ClauseTable {
         return points.getValue(point).kind().isCrash();
     }
 
+    /** Returns the sorted numbers of {@code faults}. A fault that no run has reached gets a negative one. */
+    int[] findPoints(FaultSet faults) {
+        return faults.faults().stream().mapToInt(points::findId).sorted().toArray();
+    }
+
     FaultSet toFaultSet(int[] set) {
         return new FaultSet(Arrays.stream(set).mapToObj(points::getValue).toList());
     }

@@ -30,6 +30,9 @@ final class RequestClass {
     /** Whether the groups are together only because there was no room for their classes, and not because their runs agree. */
     boolean isUndivided;
 
+    /** Whether the class has inherited the runs of another class's request, which only {@code attributes_traced} allows. */
+    boolean hasInheritedRuns;
+
     /** Ascending. A bit set for each class would take space in proportion to the square of the requests. */
     private IntList groups;
 

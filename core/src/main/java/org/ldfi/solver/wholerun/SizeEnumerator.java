@@ -39,6 +39,7 @@ final class SizeEnumerator {
     private record Check(RequestClass requestClass, PendingCandidate candidate) {}
 
     private final SearchOptions options;
+    private final ReachCheck reachCheck;
     private final RunShare runs;
     private final FailingSetSink failingSets;
     private final boolean trustsAttributes;
@@ -65,12 +66,14 @@ final class SizeEnumerator {
     /** Without {@code trustsAttributes}, the target's {@code attributes_traced} is ignored. */
     SizeEnumerator(
             SearchOptions options,
+            ReachCheck reachCheck,
             RequestGroups groups,
             ClauseTable clauses,
             RunShare runs,
             FailingSetSink failingSets,
             boolean trustsAttributes) {
         this.options = options;
+        this.reachCheck = reachCheck;
         this.runs = runs;
         this.failingSets = failingSets;
         this.trustsAttributes = trustsAttributes;
@@ -96,10 +99,13 @@ final class SizeEnumerator {
     /** Receives the first result of any experiment of at most k faults. */
     void acceptResult(Experiment experiment, Result result, int round) {
         int group = groups.findGroup(experiment.request());
-        RequestClass requestClass = getClassesByGroup(experiment.seed())[group];
+        RequestClass requestClass = findClass(experiment);
         PendingCandidate candidate = requestClass.pendingCandidates.get(experiment.faults());
         if (candidate == null) {
             earlyResults.put(experiment, result);
+            if (result.judgement().hasReachedAllFaults()) {
+                reachCheck.addOtherRun(experiment);
+            }
             return;
         }
         lastRound = Math.max(lastRound, round);
@@ -167,7 +173,7 @@ final class SizeEnumerator {
                 } else {
                     addCandidate(requestClass, set);
                 }
-            } else if (pendingCount == 0) {
+            } else if (pendingCount == 0 && reachCheck.checkOtherRuns(currentSize, this::findClass)) {
                 currentSize++;
                 generatingClassIndex = 0;
                 for (RequestClass requestClass : classes) {
@@ -194,6 +200,9 @@ final class SizeEnumerator {
             return;
         }
         Result result = getResult(candidate, requestClass.getFirstGroup());
+        if (!reachCheck.checkCandidate(requestClass, candidate.faults(), result.judgement())) {
+            return;
+        }
         if (result.judgement().outcome() == Outcome.MISSING_EVIDENCE) {
             // The lost spans may hold an attribute test, so the run stands for no other request.
             IntList members = requestClass.getGroups();
@@ -286,6 +295,7 @@ final class SizeEnumerator {
             if (!other.isUndivided) {
                 other.agreedTests.addAll(tests);
             }
+            other.hasInheritedRuns = currentSize > 0;
             classes.add(other);
             part.forEach(group -> classesByGroup[group] = other);
             pendingCount += other.pendingCandidates.size();
@@ -322,6 +332,10 @@ final class SizeEnumerator {
             int clauseId = clauses.internClause(result.observation(), key, currentSize + 1 < options.maxFaults());
             requestClass.generator.addPassingSet(candidate.set(), clauseId);
         }
+    }
+
+    private RequestClass findClass(Experiment experiment) {
+        return getClassesByGroup(experiment.seed())[groups.findGroup(experiment.request())];
     }
 
     private RequestClass[] getClassesByGroup(long seed) {

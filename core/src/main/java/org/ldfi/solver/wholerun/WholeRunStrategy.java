@@ -59,7 +59,14 @@ public final class WholeRunStrategy implements Strategy {
         RequestGroups groups = new RequestGroups(options);
         clauses = new ClauseTable(context);
         runs = new RunShare(context);
-        enumerator = new SizeEnumerator(options, groups, clauses, runs, this::reportFailingSet, trustsAttributes);
+        enumerator = new SizeEnumerator(
+                options,
+                new ReachCheck(options, context, groups, clauses),
+                groups,
+                clauses,
+                runs,
+                this::reportFailingSet,
+                trustsAttributes);
         finder = new Finder(options, context, groups, this::reportFailingSet);
     }
 

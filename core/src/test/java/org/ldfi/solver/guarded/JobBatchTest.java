@@ -105,6 +105,11 @@ class JobBatchTest {
         }
 
         @Override
+        public void reportNondeterminism(String description) {
+            throw new AssertionError(description);
+        }
+
+        @Override
         public int getCountedIndex(Experiment experiment) {
             throw new UnsupportedOperationException();
         }

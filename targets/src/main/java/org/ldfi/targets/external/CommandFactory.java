@@ -3,6 +3,9 @@ package org.ldfi.targets.external;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.ldfi.model.CampaignContext;
 import org.ldfi.model.CounterNameCheck;
 import org.ldfi.model.Target;
@@ -15,6 +18,8 @@ public final class CommandFactory implements TargetFactory {
     private final Duration timeout;
     private final BuildWatch buildWatch;
     private final CounterNameCheck counterNames = new CounterNameCheck();
+    private final SecondAnswerCheck secondAnswers = new SecondAnswerCheck();
+    private final Set<ExternalTarget> targets = ConcurrentHashMap.newKeySet();
 
     public CommandFactory(ShellCommand command, Duration timeout) {
         this.command = command;
@@ -25,12 +30,32 @@ public final class CommandFactory implements TargetFactory {
 
     @Override
     public Target openTarget() {
-        return new ExternalTarget(command, timeout, buildWatch, counterNames);
+        targets.removeIf(ExternalTarget::isClosed);
+        ExternalTarget target = new ExternalTarget(command, timeout, buildWatch, counterNames, secondAnswers);
+        targets.add(target);
+        return target;
     }
 
     @Override
     public void joinCampaign(CampaignContext campaign) {
         counterNames.joinCampaign(campaign);
+        secondAnswers.joinCampaign(campaign);
+    }
+
+    @Override
+    public boolean needsVerification() {
+        return true;
+    }
+
+    @Override
+    public boolean isVerificationOptional() {
+        return true;
+    }
+
+    /** No further experiment would read a second answer to the last experiment of a process. */
+    @Override
+    public void verifyAnswers() {
+        targets.stream().map(ExternalTarget::readRemainingOutput).toList().forEach(CompletableFuture::join);
     }
 
     @Override

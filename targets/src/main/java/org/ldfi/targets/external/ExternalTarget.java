@@ -3,11 +3,13 @@ package org.ldfi.targets.external;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -21,13 +23,18 @@ import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
+import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.OfferedKinds;
 import org.ldfi.model.Probe;
 import org.ldfi.model.Promises;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.build.BuildWatch;
+import org.ldfi.targets.external.SecondAnswerCheck.LastAnswer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A long-running command that answers one experiment per line. Its standard error is this process's.
@@ -37,19 +44,32 @@ import org.ldfi.targets.build.BuildWatch;
  * reason. {@link #close} may be called from any thread.
  */
 public final class ExternalTarget implements Target {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ExternalTarget.class);
+
     private static final int EXIT_NOT_EXECUTABLE = 126;
     private static final int EXIT_NOT_FOUND = 127;
+
+    /** How long a process that ignores the end of its input is watched for further output. */
+    private static final long END_OF_OUTPUT_TIMEOUT_MS = 1000;
 
     private final ShellCommand command;
     private final Duration timeout;
     private final BuildWatch buildWatch;
     private final CounterNameCheck counterNames;
-    private final ExecutorService pipeExecutor = Executors.newSingleThreadExecutor(task -> {
+    private final SecondAnswerCheck secondAnswers;
+    private final ExecutorService pipeExecutor = Executors.newCachedThreadPool(task -> {
         Thread thread = new Thread(task, "target-pipe");
         thread.setDaemon(true);
         return thread;
     });
     private @Nullable Connection connection;
+
+    /** The last answer of the current process. It is null before the first one, and while an answer is awaited. */
+    private volatile @Nullable LastAnswer lastAnswer;
+
+    /** Set once the input of the current process is closed. It completes when the rest of the output has been read. */
+    private @Nullable CompletableFuture<Void> endOfOutput;
+
     private volatile boolean isClosed;
     private long lastId;
     private int startGeneration;
@@ -62,7 +82,13 @@ public final class ExternalTarget implements Target {
 
     private record Connection(ProcessTree processTree, LineReader answers) {}
 
-    ExternalTarget(ShellCommand command, Duration timeout, BuildWatch buildWatch, CounterNameCheck counterNames) {
+    ExternalTarget(
+            ShellCommand command,
+            Duration timeout,
+            BuildWatch buildWatch,
+            CounterNameCheck counterNames,
+            SecondAnswerCheck secondAnswers) {
+        this.secondAnswers = secondAnswers;
         this.command = command;
         this.timeout = timeout;
         this.buildWatch = buildWatch;
@@ -72,7 +98,7 @@ public final class ExternalTarget implements Target {
     @Override
     public Evidence run(Experiment experiment) throws TargetException {
         isFirstRunWithoutFaults = lastId == 0 && experiment.faults().size() == 0;
-        Answer answer = awaitAnswer(id -> EvidenceWriter.encodeExperiment(id, experiment));
+        Answer answer = awaitAnswer(id -> EvidenceWriter.encodeExperiment(id, experiment), experiment.faults());
         offersProbes = answer.offersProbes();
         declaredKinds = answer.faultKinds();
         checkFaultKinds(experiment.faults().faults().stream().map(Fault::kind).toList());
@@ -104,7 +130,7 @@ public final class ExternalTarget implements Target {
     @Override
     public Optional<List<Evidence>> runProbe(Probe probe) throws TargetException {
         isFirstRunWithoutFaults = false;
-        Answer answer = awaitAnswer(id -> ProbeWriter.encodeProbe(id, probe));
+        Answer answer = awaitAnswer(id -> ProbeWriter.encodeProbe(id, probe), null);
         List<Evidence> traces = new ArrayList<>();
         for (Evidence trace : answer.traces()) {
             // The last trace may be a control run, whose nondeterminism would be blamed on this machine.
@@ -115,12 +141,13 @@ public final class ExternalTarget implements Target {
         return Optional.of(traces);
     }
 
-    private Answer awaitAnswer(LongFunction<byte[]> question) throws TargetException {
+    private Answer awaitAnswer(LongFunction<byte[]> question, @Nullable FaultSet faults) throws TargetException {
         Answer answer = askProcess(question);
         while (!buildWatch.confirmStart(startGeneration)) {
             stopProcess();
             answer = askProcess(question);
         }
+        lastAnswer = new LastAnswer(answer, faults);
         if (!answer.evidence().promises().serviceDigests().isEmpty()) {
             serviceDigests = answer.evidence().promises().serviceDigests();
         }
@@ -159,10 +186,15 @@ public final class ExternalTarget implements Target {
         if (isClosed) {
             throw TargetException.ofInfrastructure("the target is closed");
         }
+        if (endOfOutput != null) {
+            stopProcess();
+        }
+        LastAnswer previous = lastAnswer;
+        lastAnswer = null;
         Connection current = connection == null ? startProcess() : connection;
         connection = current;
         long id = ++lastId;
-        return pipeExecutor.submit(() -> exchangeLines(current, id, question.apply(id)));
+        return pipeExecutor.submit(() -> exchangeLines(current, id, question.apply(id), previous));
     }
 
     private Connection startProcess() throws TargetException {
@@ -177,19 +209,20 @@ public final class ExternalTarget implements Target {
         }
     }
 
-    private Answer exchangeLines(Connection current, long id, byte[] question)
+    private Answer exchangeLines(Connection current, long id, byte[] question, @Nullable LastAnswer previous)
             throws TargetException, InterruptedException {
         Process process = current.processTree().getProcess();
         try {
-            OutputStream input = process.getOutputStream();
-            input.write(question);
-            input.flush();
+            writeQuestion(process, question);
             ByteBuffer line = current.answers().readLine();
             if (line == null) {
                 throw describeExit(process);
             }
             Answer answer = EvidenceReader.parseAnswer(line);
             if (answer.id() != id) {
+                if (previous != null) {
+                    secondAnswers.checkAnswer(answer, previous);
+                }
                 throw new TargetException("the target's answer has the id of another experiment");
             }
             return answer;
@@ -198,6 +231,49 @@ public final class ExternalTarget implements Target {
         } catch (IOException e) {
             throw describeExit(process);
         }
+    }
+
+    private static void writeQuestion(Process process, byte[] question) {
+        try {
+            OutputStream input = process.getOutputStream();
+            input.write(question);
+            input.flush();
+        } catch (IOException e) {
+            // The process has closed its input, as by exiting. What it wrote before that must still be read.
+        }
+    }
+
+    /** Closes the input of an idle process, and reads what it has written since its last answer. The next run starts a new one. */
+    synchronized CompletableFuture<Void> readRemainingOutput() {
+        Connection current = connection;
+        LastAnswer previous = lastAnswer;
+        if (endOfOutput == null && current != null && previous != null) {
+            endOfOutput = CompletableFuture.runAsync(() -> checkRemainingLines(current, previous), pipeExecutor)
+                    .completeOnTimeout(null, END_OF_OUTPUT_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        }
+        return endOfOutput == null ? CompletableFuture.completedFuture(null) : endOfOutput;
+    }
+
+    private void checkRemainingLines(Connection current, LastAnswer previous) {
+        try {
+            current.processTree().getProcess().getOutputStream().close();
+            for (ByteBuffer line = current.answers().readLine();
+                    line != null;
+                    line = current.answers().readLine()) {
+                try {
+                    secondAnswers.checkAnswer(EvidenceReader.parseAnswer(line), previous);
+                } catch (MalformedAnswerException e) {
+                    // It is a log line, like those of the standard error that the process shares with this one.
+                    System.err.println(StandardCharsets.UTF_8.decode(line));
+                }
+            }
+        } catch (IOException | LimitExceededException e) {
+            LOGGER.warn("cannot read the output of '{}' after its last answer: {}", command.text(), e.getMessage());
+        }
+    }
+
+    boolean isClosed() {
+        return isClosed;
     }
 
     /** Waits for the exit code. A process that closed a pipe and keeps running reaches the experiment timeout. */
@@ -214,15 +290,18 @@ public final class ExternalTarget implements Target {
     public synchronized void close() {
         if (!isClosed) {
             isClosed = true;
-            pipeExecutor.shutdown();
             stopProcess();
+            pipeExecutor.shutdown();
         }
     }
 
     private synchronized void stopProcess() {
         if (connection != null) {
+            readRemainingOutput().join();
             connection.processTree().close();
             connection = null;
+            lastAnswer = null;
+            endOfOutput = null;
         }
     }
 }

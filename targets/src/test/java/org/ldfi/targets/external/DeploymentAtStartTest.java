@@ -57,8 +57,8 @@ class DeploymentAtStartTest {
         Files.setLastModifiedTime(Files.writeString(directory.resolve("rules.txt"), "old\n"), FileTime.fromMillis(0));
         ShellCommand command = new ShellCommand("sh main.sh rules.txt", directory);
         watch = new BuildWatch(List.of(command), List.of(), List.of());
-        try (ExternalTarget target =
-                new ExternalTarget(command, Duration.ofMinutes(1), watch, new CounterNameCheck())) {
+        try (ExternalTarget target = new ExternalTarget(
+                command, Duration.ofMinutes(1), watch, new CounterNameCheck(), new SecondAnswerCheck())) {
             return target.run(new Experiment(1, Request.EMPTY, FaultSet.EMPTY));
         }
     }

@@ -1,0 +1,123 @@
+package org.ldfi.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.cli.CommandResult.runLdfi;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No campaign on a target command passes on evidence that the target has contradicted, or on a promise that its user did not make. */
+@Timeout(240)
+class TargetEvidenceTest {
+    /** A payment with a retry, which one fault cannot fail. The tests add a main program. */
+    private static final String SHOP = """
+            import json, sys, time
+            from ldfi_target import Encoder, Span, compute_effects, serve_experiments, write_answer
+
+            def run_request(faults, attempt_count=2):
+                root = Span("internal", "run", 0).set_result("not paid", 0)
+                for index in range(attempt_count):
+                    attempt = root.add_child("rpc", f"pay@{index + 1}", 0, instance=f"bank.{index}")
+                    effects = compute_effects(faults, attempt, attempt.name)
+                    if not effects.drops_request and not effects.injected_result:
+                        attempt.add_child("internal", "handler", 0)
+                    is_lost = effects.drops_request or effects.drops_response
+                    attempt.result = "timeout" if is_lost else effects.injected_result or "ok"
+                    if attempt.result == "ok":
+                        return root.set_result("pass", 0)
+                return root
+
+            def write_run(message, root):
+                encoder = Encoder()
+                spans = [encoder.encode_span(span, parent) for span, parent in root.walk_tree()]
+                outcome = "pass" if root.result == "pass" else "fail"
+                write_answer({"id": message["id"], "outcome": outcome, "reason": root.result, "spans": spans})
+
+            """;
+
+    @TempDir
+    Path directory;
+
+    /** Whichever order the experiments have, one of these faults is in the last that its process answers. */
+    @ParameterizedTest
+    @CsvSource({"crash:bank.0, 1", "drop-request:pay@1, 1", "drop-response:pay@1, 1", "drop-response:pay@1, 4"})
+    void secondAnswerThatDisagreesLeavesNoVerdict(String fault, String workerCount) throws IOException {
+        CommandResult result = runCampaign("""
+                for message in map(json.loads, sys.stdin):
+                    root = run_request(message["faults"])
+                    write_run(message, root)
+                    if "%s" in message["faults"]:
+                        time.sleep(0.1)
+                        write_run(message, root.set_result("charged twice", 0))
+                """.formatted(fault), "--workers", workerCount);
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.INCOMPLETE);
+        assertThat(joinLines(result))
+                .contains("the fault set [" + fault + "] with 'pass'", "'fail' (charged twice)", "[second-answer]");
+    }
+
+    @Test
+    void copyOfAnAnswerChangesNoVerdictAndIsNamed() throws IOException {
+        CommandResult result = runCampaign("""
+                for message in map(json.loads, sys.stdin):
+                    for _ in range(2):
+                        write_run(message, run_request(message["faults"]))
+                """, "--workers", "1");
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.OK);
+        assertThat(joinLines(result)).contains("passed in a new process", "the id of another experiment");
+    }
+
+    @Test
+    void lostAttemptOfAFaultLeavesNoVerdict() throws IOException {
+        CommandResult result = runCampaign("""
+                for message in map(json.loads, sys.stdin):
+                    root = run_request(message["faults"])
+                    root.children = [attempt for attempt in root.children if attempt.result == "ok"]
+                    write_run(message, root)
+                """);
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.INCOMPLETE);
+        assertThat(joinLines(result)).contains("the trace has no attempt for its fault");
+    }
+
+    @Test
+    void libraryDeclaresNoPromiseByDefault() throws IOException {
+        Path requests =
+                Files.writeString(directory.resolve("requests.jsonl"), "{\"card\": \"visa\"}\n{\"card\": \"gift\"}\n");
+
+        CommandResult result = runCampaign("""
+                serve_experiments(lambda run: run_request(run.faults, 1 if run.request["card"] == "gift" else 2))
+                """, "--requests", requests.toString(), "--audit", "0");
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.FINDINGS);
+        assertThat(joinLines(result)).contains("not marked as structured").doesNotContain("attributes_traced");
+    }
+
+    private CommandResult runCampaign(String mainProgram, String... options) throws IOException {
+        Path script = Files.writeString(directory.resolve("shop.py"), SHOP + mainProgram);
+        String command = "PYTHONPATH='%s' python3 -B '%s'".formatted(Examples.findFile("targets"), script);
+        return runLdfi(Stream.concat(
+                        Stream.of(
+                                "run",
+                                "--target-command",
+                                command,
+                                "--max-faults",
+                                "1",
+                                "--output",
+                                directory.resolve("output").toString()),
+                        Stream.of(options))
+                .toArray());
+    }
+
+    private static String joinLines(CommandResult result) {
+        return (result.out() + result.err()).replaceAll("\\s+", " ");
+    }
+}

@@ -1,0 +1,19 @@
+# A second answer that said "fail" was discarded
+
+Found by an independent model tester of 0.6.0.
+
+**How it showed.** A target answered `pass` when its client returned, and `fail` after its check of the ledger. The campaign passed, with no word about it.
+
+**Cause.** The extra line was read as the answer to the next experiment, which then passed in a new process. After the last experiment of a process, nothing read it at all.
+
+**Fix.** An answer for an earlier id that is no copy opens the gap `second-answer`. A process's input is closed and its output read to the end before it is stopped, and
+before the verdict. The latter uses the verification of real services, but is optional, so a cancelled campaign keeps its complete sizes. Any failure of a target
+that a new process clears gives a notice.
+
+**Rejected.** One more experiment in each process as a barrier: that is a round of 36 s. Reading only at the next experiment: with many workers, most experiments of a small
+campaign are the last of their process.
+
+**Test.** `TargetEvidenceTest.secondAnswerThatDisagreesLeavesNoVerdict`, `.copyOfAnAnswerChangesNoVerdictAndIsNamed`.
+
+**Cost.** One more log entry for each worker before the verdict, and a second for each stop of a process that ignores the end of its input. An answer that comes later than
+that, or on a worker that is killed first, is not seen.
