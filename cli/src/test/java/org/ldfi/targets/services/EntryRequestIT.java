@@ -31,6 +31,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
+import org.ldfi.model.Exchange;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Request;
+import org.ldfi.model.Target;
+import org.ldfi.model.TargetException;
+import org.ldfi.targets.TargetFactory;
+import org.ldfi.targets.TargetSpec;
 
 /** The client's request and the checks for readiness, against a real gRPC server. */
 class EntryRequestIT {
@@ -125,6 +133,23 @@ class EntryRequestIT {
     }
 
     @Test
+    void grpcMessagesAreStoredAsMaskedJson() throws IOException, TargetException {
+        Path services =
+                writeServices("}", "request: {CALL, body: '{\"fileName\": \"a&password=example-passphrase\"}'}");
+
+        try (TargetFactory factory = TargetSpec.HttpServices.read(services).createFactory();
+                Target target = factory.openTarget()) {
+            Exchange step = target.run(new Experiment(1, Request.EMPTY, FaultSet.EMPTY))
+                    .notes()
+                    .exchanges()
+                    .get(0);
+
+            assertThat(step.requestBody()).isEqualTo("{\"fileName\": \"a&password=***\"}");
+            assertThat(step.responseBody()).startsWith("{\"fileName\":\"a&password=***");
+        }
+    }
+
+    @Test
     void mistakesAreRefusedWithTheirRemedy() throws IOException {
         sendRequest("}", "request: {CALL, body: '{\"size\": 1}'}")
                 .assertRefused("'body' is no google.protobuf.SourceContext", "size");
@@ -148,10 +173,14 @@ class EntryRequestIT {
     }
 
     private CommandResult sendRequest(String serviceEnd, String settings) throws IOException {
+        return runLdfi("inject", "--services", writeServices(serviceEnd, settings));
+    }
+
+    private Path writeServices(String serviceEnd, String settings) throws IOException {
         String text = "version: 1\nlate_window_ms: 0\nstateless: true\nservices:\n  files: {instances: [{upstream: "
                 + server.getPort() + "}], " + serviceEnd + "\n"
                 + settings.replace("CALL", "service: files, path: /shop.Files/Open, grpc_descriptors: api.pb");
-        return runLdfi("inject", "--services", Files.writeString(directory.resolve("services.yaml"), text));
+        return Files.writeString(directory.resolve("services.yaml"), text);
     }
 
     private static <T extends Message> MethodDescriptor<T, T> createMethod(String name, T prototype) {

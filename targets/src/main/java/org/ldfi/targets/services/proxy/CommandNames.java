@@ -160,11 +160,11 @@ final class CommandNames {
             // The start, a password, Terminate; and Describe, Close and CopyData, which a later message completes.
             case '\0', 'p', 'X', 'D', 'C', 'd' -> null;
             case 'Q' -> {
-                statement = SqlStatements.escapeStandardStrings(fields[0]);
+                statement = SqlQuoting.normalizePostgres(fields[0]);
                 yield readStatement(statement, statement);
             }
             case 'P' -> {
-                statement = SqlStatements.escapeStandardStrings(fields[1]);
+                statement = SqlQuoting.normalizePostgres(fields[1]);
                 pendingContent = statement;
                 storeStatement(fields[0], statement);
                 yield null;
@@ -224,12 +224,12 @@ final class CommandNames {
                 yield null;
             }
             case 0x03 -> {
-                String text = MysqlQueries.readText(body);
+                String text = SqlQuoting.normalizeMysql(MysqlQueries.readText(body));
                 yield readStatement(text, text);
             }
             case COM_STMT_PREPARE -> {
-                statement = body;
-                yield new Command("prepare", body);
+                statement = SqlQuoting.normalizeMysql(body);
+                yield new Command("prepare", statement);
             }
             // COM_STMT_EXECUTE, and MariaDB's COM_STMT_BULK_EXECUTE.
             case 0x17, 0xfa -> new Command("execute", content);

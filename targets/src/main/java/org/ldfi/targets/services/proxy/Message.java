@@ -72,7 +72,11 @@ public record Message(
         if (isPublished && !caller.isEmpty()) {
             headers.add(Map.entry("subscriber", caller));
         }
-        String operand = TableNames.readOperand(content);
+        // The table and the statement keep only some parts of a value, in which no mask could recognize a secret. They
+        // keep no number.
+        MessageContent masked = new MessageContent(
+                content.callName(), content.text(), Secrets.replaceKnownValues(content.detail(), "0"));
+        String operand = TableNames.readOperand(masked);
         return new Message(
                 "",
                 "",
@@ -82,7 +86,7 @@ public record Message(
                 List.of(
                         Map.entry(CALLER_TRAILER, caller),
                         Map.entry(TABLE_TRAILER, operand),
-                        Map.entry(STATEMENT_TRAILER, Statements.readStatement(content, operand))),
+                        Map.entry(STATEMENT_TRAILER, Statements.readStatement(masked, operand))),
                 false,
                 0);
     }

@@ -67,11 +67,24 @@ public final class Secrets {
 
     /** As {@link #maskCredentials(String)}, with what {@code replacer} returns for each saved token and each of the {@link Credentials}. */
     public static String maskCredentials(String text, UnaryOperator<String> replacer) {
-        String masked = maskSecrets(text);
+        return Credentials.replaceValues(replaceSavedTokens(maskSecrets(text), replacer), replacer);
+    }
+
+    /** Returns {@code text} with {@code replacement} for each value from the environment and each saved token. Call it before a text is split. */
+    static String replaceKnownValues(String text, String replacement) {
+        String masked = text;
+        for (Secret secret : SECRETS_BY_TEXT.values()) {
+            masked = secret.pattern().replaceAll(masked, replacement);
+        }
+        return replaceSavedTokens(masked, token -> replacement);
+    }
+
+    private static String replaceSavedTokens(String text, UnaryOperator<String> replacer) {
+        String masked = text;
         for (String token : listCandidateTokens(masked)) {
             masked = new EncodedValuePattern(token).replaceAll(masked, replacer.apply(token));
         }
-        return Credentials.replaceValues(masked, replacer);
+        return masked;
     }
 
     /** Returns the saved tokens that {@code text} may hold, the longest first. */

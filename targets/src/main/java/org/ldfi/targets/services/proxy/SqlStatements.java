@@ -3,7 +3,6 @@ package org.ldfi.targets.services.proxy;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -25,20 +24,7 @@ final class SqlStatements {
     private static final Pattern WORK_ASSIGNMENT =
             compile("\\bset\\s+(?:@[^@]|(?:local|global|persist|password|statement|transaction)\\b)");
 
-    /** A comment, a quoted name, an escape string, or as group 1 a standard string of PostgreSQL. */
-    private static final Pattern POSTGRES_QUOTED_TEXT =
-            compile("/\\*.*?\\*/|--[^\n]*+|\"[^\"]*+\"|\\be'(?:[^'\\\\]++|\\\\.|'')*+'?|('[^']*+'?)");
-
     private SqlStatements() {}
-
-    /** Doubles the backslashes in the standard strings of the PostgreSQL statement {@code text}, so that it is quoted as one of MySQL is. */
-    static String escapeStandardStrings(String text) {
-        return POSTGRES_QUOTED_TEXT
-                .matcher(text)
-                .replaceAll(match -> match.group(1) == null
-                        ? "$0"
-                        : Matcher.quoteReplacement(match.group().replace("\\", "\\\\")));
-    }
 
     /** Returns the first keyword that starts no session statement, or else the first one; in lower case. */
     static String readKeyword(String text) {

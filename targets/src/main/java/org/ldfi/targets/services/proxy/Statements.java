@@ -10,11 +10,8 @@ final class Statements {
     /** Well below the length of a sample, whose end depends on the lengths of the values. */
     private static final int MAX_LENGTH = 1000;
 
-    private static final Pattern COMMENT_OR_STRING =
-            Pattern.compile(TableNames.SQL_LITERAL_OR_COMMENT.pattern() + "|(\\$[a-z]*+\\$).*?(?:\\1|$)");
-    /** A number, a parameter, a keyword that is a value, or one of MySQL's strings in double quotes. */
-    private static final Pattern VALUE = Pattern.compile("(?i)(?:-|\\$|\\b)[0-9][\\w.]*+|\\b(?:true|false|null)\\b"
-            + "|(?<=[=<>]\\s{0,8}|like\\s{1,8})\"(?:[^\"\\\\]++|\\\\.)*+\"?");
+    /** A number, a parameter, or a keyword that is a value. */
+    private static final Pattern VALUE = Pattern.compile("(?i)(?:-|\\$|\\b)[0-9][\\w.]*+|\\b(?:true|false|null)\\b");
     /** The number of rows or elements is data too. */
     private static final Pattern VALUE_LIST =
             Pattern.compile("(?is)(?<=\\bvalues)\\b.*|(?<=\\bin ?\\()(?! ?select\\b)[^)]++");
@@ -30,9 +27,9 @@ final class Statements {
         if (!TableNames.isSqlCommand(command)) {
             return operand.isEmpty() ? "" : name + " " + operand;
         }
-        String statement = COMMENT_OR_STRING
+        String statement = TableNames.SQL_LITERAL_OR_COMMENT
                 .matcher(command.detail().split("\0", 2)[0])
-                .replaceAll(match -> match.group().matches("(?s)['$].*") ? "?" : " ");
+                .replaceAll(match -> match.group().startsWith("'") ? "?" : " ");
         statement = VALUE.matcher(statement)
                 .replaceAll("?")
                 .replaceAll("\\?+", "?")

@@ -20,6 +20,7 @@ final class TableNames {
 
     private static final Pattern SQL_COMMAND =
             Pattern.compile(".*\\.tcp\\.(?:select|insert|update|delete|merge|replace|with|prepare|execute|fetch)");
+    /** The forms that {@link SqlQuoting} leaves. */
     static final Pattern SQL_LITERAL_OR_COMMENT =
             Pattern.compile("(?s)'(?:[^'\\\\]++|\\\\.)*+'?|/\\*.*?(?:\\*/|$)|--[^\n]*+");
     /** An operator whose {@code FROM} precedes no table. */
@@ -51,7 +52,7 @@ final class TableNames {
     /** Returns the table, collection or key prefix in {@code operand} of a command that serves {@code request}, or an empty string. */
     static String formatTable(String operand, Request request) {
         String table = operand.contains(":") ? readKeyPrefix(operand, request) : operand;
-        return VALUE.matcher(Secrets.maskSecrets(table)).replaceAll("_");
+        return VALUE.matcher(table).replaceAll("_");
     }
 
     /**

@@ -102,7 +102,10 @@ public final class EvidenceBuilder {
                 "",
                 request.method(),
                 Secrets.maskCredentials(Secrets.maskSecrets(request.target())),
-                formatBody(request.body().toByteArray()),
+                formatBody(
+                        response.requestJson() == null
+                                ? request.body().toByteArray()
+                                : response.requestJson().getBytes(StandardCharsets.UTF_8)),
                 Objects.requireNonNullElse(response.error(), Integer.toString(response.status())),
                 formatBody(response.body()));
     }

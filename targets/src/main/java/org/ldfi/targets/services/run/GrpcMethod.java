@@ -77,7 +77,9 @@ record GrpcMethod(MethodDescriptor descriptor, TypeRegistry types) {
                 .omittingInsignificantWhitespace();
         List<String> lines = new ArrayList<>();
         for (ByteString message : response.messages()) {
-            lines.add(printer.print(DynamicMessage.parseFrom(descriptor.getOutputType(), message)));
+            // The printer escapes '=' and '&' for HTML, which would hide them from the checks and the masks.
+            String json = printer.print(DynamicMessage.parseFrom(descriptor.getOutputType(), message));
+            lines.add(JsonMapper.shared().readTree(json).toString());
         }
         if (response.status() != 200) {
             lines.add(JsonMapper.shared()

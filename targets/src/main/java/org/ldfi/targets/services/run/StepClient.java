@@ -43,9 +43,25 @@ public final class StepClient {
     private final CookieJar cookies = new CookieJar();
     private final Map<String, String> savedValues = new HashMap<>();
 
-    /** The client's view. A status of 0 means that there was no complete response, for the reason in {@code error}. */
+    /**
+     * The client's view. A status of 0 means that there was no complete response, for the reason in {@code error}.
+     *
+     * @param requestJson for a gRPC call, the message before its encoding, in which no mask could recognize a secret
+     */
     @SuppressWarnings("ArrayRecordComponent")
-    record Response(int status, byte[] body, @Nullable String error) {
+    record Response(
+            int status,
+            byte[] body,
+            @Nullable String error,
+            @Nullable String requestJson) {
+        Response(int status, byte[] body, @Nullable String error) {
+            this(status, body, error, null);
+        }
+
+        Response withRequestJson(String json) {
+            return new Response(status, body, error, json);
+        }
+
         boolean isConnectionClosed() {
             return CONNECTION_CLOSED.equals(error);
         }
@@ -65,7 +81,11 @@ public final class StepClient {
         HttpRequest configured = request.build();
         if (step.grpcDescriptors() != null) {
             return sendGrpcCall(
-                    step, GrpcMethod.load(step.grpcDescriptors(), step.path(), step.node()), configured, filled.body());
+                            step,
+                            GrpcMethod.load(step.grpcDescriptors(), step.path(), step.node()),
+                            configured,
+                            filled.body())
+                    .withRequestJson(filled.body());
         }
         String path = configured.uri().getRawPath();
         String cookieHeader = cookies.formatHeader(

@@ -3,16 +3,17 @@ package org.ldfi.targets.services.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.targets.services.proxy.CommandNamesTest.formatResp;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.model.Request;
 
 class StatementsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '^', textBlock = """
             select | SELECT price  FROM orders WHERE id = -7 AND paid = TRUE | SELECT price FROM orders WHERE id = ? AND paid = ?
             select | /* trace ab */ SELECT "a" FROM t1 WHERE b = 'it''s ann' | SELECT "a" FROM t1 WHERE b = ?
-            select | SELECT a FROM t WHERE b = "ann" OR c = $$bob$$          | SELECT a FROM t WHERE b = ? OR c = ?
             select | SELECT a FROM t WHERE b IN ($1, $2) AND c = $3          | SELECT a FROM t WHERE b IN (?) AND c = ?
             select | SELECT a FROM t WHERE b IN (SELECT c FROM u)            | SELECT a FROM t WHERE b IN (SELECT c FROM u)
             insert | INSERT INTO t(a) VALUES ("ann"), ("bob")                | INSERT INTO t(a) VALUES?
@@ -23,6 +24,41 @@ class StatementsTest {
             """)
     void statementHoldsNoValue(String name, String sample, String expected) {
         assertThat(readStatement(name, sample)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '^', textBlock = """
+            mysql    | SELECT a FROM t WHERE b = "ann"                         | SELECT a FROM t WHERE b = ?
+            mysql    | SELECT a FROM "t" WHERE b = sha2("a'n\\'n", 256) OR 'bob' | SELECT a FROM "t" WHERE b = sha2(?, ?) OR ?
+            mysql    | SELECT a FROM t # the user's row~WHERE b = 'ann'        | SELECT a FROM t WHERE b = ?
+            postgres | SELECT a FROM t WHERE c = $$bob$$                       | SELECT a FROM t WHERE c = ?
+            postgres | SELECT "a" FROM t WHERE b = $KEY$a'nn$KEY$ OR c = 'bob' | SELECT "a" FROM t WHERE b = ? OR c = ?
+            postgres | SELECT a #> 'ann\\' FROM t WHERE b = 'bob' OR c = $1     | SELECT a #> ? FROM t WHERE b = ? OR c = ?
+            """)
+    void noStringOfADialectIsKept(String dialect, String sample, String expected) {
+        String text = sample.replace('~', '\n');
+
+        assertThat(readStatement(
+                        "select",
+                        dialect.equals("mysql") ? SqlQuoting.normalizeMysql(text) : SqlQuoting.normalizePostgres(text)))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"quota:SECRET, get quota:_, quota", "SECRET:quota, get _:quota, ''"})
+    void secretWithAColonLeavesNoSegment(String key, String expectedStatement, String expectedTable) {
+        Secrets.addSecret("STATEMENT_KEY", "first-segment:second-segment");
+        Secrets.addSavedValue("token", "/token", "saved-segment:other-segment");
+
+        for (String secret : List.of("first-segment:second-segment", "saved-segment:other-segment")) {
+            Message command = Message.ofCommand(
+                    MessageContent.ofValues("db.0.tcp.get", formatResp("GET", key.replace("SECRET", secret))),
+                    "",
+                    false);
+
+            assertThat(command.getStatement()).isEqualTo(expectedStatement);
+            assertThat(command.getTable(Request.EMPTY)).isEqualTo(expectedTable);
+        }
     }
 
     @Test
