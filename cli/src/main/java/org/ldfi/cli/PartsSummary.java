@@ -38,10 +38,12 @@ public final class PartsSummary {
             out.printf(
                     "%-" + nameWidth + "s  %s%s%n",
                     outcome.part().name(),
-                    outcome.summary(),
-                    outcome.changes().isEmpty() ? "" : "; since the baseline: " + outcome.changes());
+                    Formats.sanitizeText(outcome.summary()),
+                    outcome.changes().isEmpty()
+                            ? ""
+                            : "; since the baseline: " + Formats.sanitizeText(outcome.changes()));
         }
-        out.println("\n" + result.summary());
+        out.println("\n" + Formats.sanitizeText(result.summary()));
         result.warnings().forEach(warning -> printField("warning", warning, out));
         result.limits().forEach(limit -> printField("not covered", limit.message(), out));
         printField(

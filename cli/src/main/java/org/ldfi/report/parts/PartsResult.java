@@ -8,6 +8,7 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.ScopeLimit;
 import org.ldfi.report.problem.Problem;
 import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.OptionalKey;
 import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.report.store.PartsManifest;
@@ -59,6 +60,11 @@ public record PartsResult(
             List<String> flows,
             List<String> parts,
             Example example) {
+        public SharedProblem {
+            FindingRecord.checkId(id);
+            FindingRecord.checkId(example.findingId());
+        }
+
         public String describeTitle() {
             return (accepted ? "Accepted. " : "") + (brokenInvariant ? "Broken invariant. " : "") + title + ".";
         }

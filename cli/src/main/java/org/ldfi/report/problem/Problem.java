@@ -2,6 +2,7 @@ package org.ldfi.report.problem;
 
 import java.util.Comparator;
 import java.util.List;
+import org.ldfi.report.store.FindingRecord;
 
 /**
  * The findings that one change removes.
@@ -26,6 +27,8 @@ public record Problem(
         double requestShare,
         boolean accepted) {
     public Problem {
+        FindingRecord.checkId(id);
+        findingIds.forEach(FindingRecord::checkId);
         if (findingIds.isEmpty()) {
             throw new IllegalArgumentException("finding_ids of problem " + id + " is empty");
         }

@@ -202,7 +202,7 @@ public final class CampaignDirectory {
     /** Runs {@code action}, which derives files from the result, or throws if another process writes the directory. */
     public <T> T runLocked(Supplier<T> action) {
         try {
-            DirectoryLock lock = DirectoryLock.acquire(path);
+            DirectoryLock lock = OutputFiles.acquireLock(path);
             try (lock) {
                 return action.get();
             }

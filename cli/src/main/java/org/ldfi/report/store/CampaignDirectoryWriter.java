@@ -66,7 +66,7 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
         try {
             // The first check keeps the lock file out of a directory that is refused; the second one is decisive.
             readCompatibleManifest(path, manifest, isPart);
-            DirectoryLock lock = DirectoryLock.acquire(path);
+            DirectoryLock lock = OutputFiles.acquireLock(path);
             try {
                 Optional<CampaignManifest> stored = readCompatibleManifest(path, manifest, isPart);
                 if (stored.isEmpty()) {

@@ -1,8 +1,8 @@
 package org.ldfi.report.store;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -47,8 +47,8 @@ record ChecksumFile(Map<String, String> crc32c) {
 
     private static String computeChecksum(Path file) {
         CRC32C checksum = new CRC32C();
-        try {
-            Files.copy(file, new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+        try (InputStream input = OutputFiles.openFile(file)) {
+            input.transferTo(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
         } catch (IOException e) {
             throw VersionedJson.createReadError(file, e);
         }

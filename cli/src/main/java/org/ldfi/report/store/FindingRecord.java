@@ -1,5 +1,6 @@
 package org.ldfi.report.store;
 
+import java.util.regex.Pattern;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
@@ -31,9 +32,19 @@ public record FindingRecord(
         double requestShare,
         String evidenceDigest,
         String replay) {
+    private static final Pattern ID = Pattern.compile("\\w[\\w-]*");
+
     public FindingRecord {
+        checkId(id);
         if (requestIndex < 0) {
             throw new IllegalArgumentException("request_index is " + requestIndex + ", expected 0 or more");
+        }
+    }
+
+    /** Printed commands and regular expressions hold the id of a finding or a problem without quotes. */
+    public static void checkId(String id) {
+        if (!ID.matcher(id).matches()) {
+            throw new IllegalArgumentException("an id has other characters than letters, digits and hyphens");
         }
     }
 

@@ -5,7 +5,6 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +26,7 @@ final class LineageFile {
     }
 
     static List<ByteString> read(Path file) {
-        try (InputStream stream = Files.newInputStream(file)) {
+        try (InputStream stream = OutputFiles.openFile(file)) {
             CodedInputStream input = CodedInputStream.newInstance(stream);
             VersionedJson.checkVersion(file, input.readInt32());
             List<ByteString> deltas = new ArrayList<>();

@@ -56,7 +56,7 @@ public record PartsDirectory(Path path, PartsManifest manifest) {
         try {
             // The first check keeps the lock file out of a directory that is refused; the second one is decisive.
             selectManifest(adopter);
-            DirectoryLock lock = DirectoryLock.acquire(path);
+            DirectoryLock lock = OutputFiles.acquireLock(path);
             try {
                 PartsManifest selected = selectManifest(adopter);
                 if (!find(path).map(PartsDirectory::manifest).equals(Optional.of(selected))) {

@@ -5,7 +5,6 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -39,7 +38,7 @@ public final class SetDiagramFile {
     }
 
     static FailingSetDiagram read(Path file) {
-        try (InputStream stream = new BufferedInputStream(Files.newInputStream(file))) {
+        try (InputStream stream = new BufferedInputStream(OutputFiles.openFile(file))) {
             VersionedJson.checkVersion(file, stream.read(), FORMAT_VERSION);
             return decompressDiagram(stream);
         } catch (IOException e) {

@@ -1,8 +1,8 @@
 package org.ldfi.report.store;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.function.Consumer;
@@ -60,8 +60,8 @@ public final class VersionedJson {
 
     /** Passes a document without a checksum to {@code fallbackCheck}. */
     static <T> T readDocument(Path file, Class<T> type, Consumer<T> fallbackCheck) {
-        try {
-            JsonNode document = StoreJson.MAPPER.readTree(Files.readAllBytes(file));
+        try (InputStream input = OutputFiles.openFile(file)) {
+            JsonNode document = StoreJson.MAPPER.readTree(input);
             checkVersion(file, document.path(VERSION_KEY).asInt(0));
             JsonNode checksum = ((ObjectNode) document).remove(CHECKSUM_KEY);
             if (checksum != null && !computeChecksum(document).equals(checksum.asString(""))) {
@@ -95,7 +95,7 @@ public final class VersionedJson {
     static <T> void readLines(Path file, Class<T> type, Consumer<T> consumer) {
         ObjectReader reader = StoreJson.MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
         ObjectReader lineReader = reader.forType(type);
-        try (JsonParser parser = reader.createParser(Files.newInputStream(file))) {
+        try (JsonParser parser = reader.createParser(OutputFiles.openFile(file))) {
             JsonNode header = reader.readTree(parser);
             checkVersion(file, header == null ? 0 : header.path(VERSION_KEY).asInt(0));
             while (parser.nextToken() != null) {
