@@ -85,6 +85,8 @@ final class CampaignDriver {
         long campaignId;
         /** Whether the log has {@link #definition}, and not that of an earlier command. */
         boolean isCreated;
+        /** Whether its budget was lowered after the deadline, which sends the whole definition. */
+        boolean isStopped;
 
         @Nullable
         CampaignStatus status;
@@ -299,7 +301,7 @@ final class CampaignDriver {
         reopenChangedParts(group);
         for (Part part : parts) {
             boolean isOldest = part.index == parts.get(0).index;
-            if (isOldest || deadline.isExpired() || hasChanged(part, group)) {
+            if (isOldest || (deadline.isExpired() && !part.isStopped) || hasChanged(part, group)) {
                 CampaignStatus status = readStatus(part);
                 if (isOldest) {
                     part.progress.showStatus(status);
@@ -344,7 +346,9 @@ final class CampaignDriver {
         }
         host.checkStatus(status);
         part.status = status;
+        boolean isExpired = deadline.isExpired();
         deadline.createEnforcer(client, part.definition).accept(status);
+        part.isStopped = isExpired;
         return status;
     }
 

@@ -8,12 +8,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.cli.report.PartBaselines;
 import org.ldfi.importer.MeshAssumptions;
 import org.ldfi.mesh.CampaignPart;
 import org.ldfi.mesh.Mesh;
@@ -41,7 +43,8 @@ record PartPlan(String sourceName, List<Search> searches, List<ScopeLimit> limit
     record Search(PartsManifest.Part part, TargetSpec.MeshText spec, SearchOptions options) {}
 
     /**
-     * Leaves out each part whose runs pass and reach no injection point, unless all of its scope's parts are such.
+     * Leaves out each part whose runs pass and reach no injection point, unless all of its scope's parts are such. Such a
+     * part runs on the requests of its open findings in {@code baselines} too, since it could otherwise neither rerun nor pass them on.
      *
      * @param isRegistered whether the workers have {@code file}, whose digest they check; every part then runs the whole of it
      */
@@ -51,6 +54,7 @@ record PartPlan(String sourceName, List<Search> searches, List<ScopeLimit> limit
             PartSelection selection,
             CampaignOptions campaignOptions,
             RequestsOption requestsOption,
+            PartBaselines baselines,
             ToIntFunction<TargetFactory> workerCounter) {
         List<CampaignPart> parts = selection.listParts();
         List<Request> commonRequests = requestsOption.readRequests(List.of());
@@ -63,20 +67,31 @@ record PartPlan(String sourceName, List<Search> searches, List<ScopeLimit> limit
             TargetSpec.MeshText spec = specsByFlow.computeIfAbsent(
                     part.getFlowName(), name -> isRegistered ? file : extractFlow(file, part.mesh(), assumptions));
             try (TargetFactory factory = spec.createFactory()) {
-                Search search = new Search(
-                        createPart(part, usedNames),
+                PartsManifest.Part listedPart = createPart(part, usedNames);
+                int siblingCount = (int) parts.stream()
+                        .filter(other -> Objects.equals(other.getFlowName(), part.getFlowName()))
+                        .count();
+                Function<List<Request>, Search> searchFactory = requests -> new Search(
+                        listedPart,
                         spec,
                         campaignOptions.toSearchOptions(
                                 spec,
                                 part.filter(),
                                 part.maxFaults(),
                                 part.maxCrashes(),
-                                (int) parts.stream()
-                                        .filter(other -> Objects.equals(other.getFlowName(), part.getFlowName()))
-                                        .count(),
-                                commonRequests.isEmpty() ? factory.getRequests() : commonRequests,
+                                siblingCount,
+                                requests,
                                 workerCounter.applyAsInt(factory)));
-                (CampaignSize.hasPoints(factory, search.options()) ? searches : emptySearches).add(search);
+                Search search = searchFactory.apply(commonRequests.isEmpty() ? factory.getRequests() : commonRequests);
+                boolean hasPoints = CampaignSize.hasPoints(factory, search.options());
+                List<Request> openRequests = hasPoints ? List.of() : baselines.listOpenRequests(listedPart.toKey());
+                if (!openRequests.isEmpty()) {
+                    search = searchFactory.apply(
+                            Stream.concat(search.options().requests().stream(), openRequests.stream())
+                                    .toList());
+                    hasPoints = CampaignSize.hasPoints(factory, search.options());
+                }
+                (hasPoints ? searches : emptySearches).add(search);
             } catch (TargetException e) {
                 throw new IllegalStateException("the emulator gave no answer", e);
             }

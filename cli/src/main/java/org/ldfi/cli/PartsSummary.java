@@ -51,7 +51,7 @@ public final class PartsSummary {
     }
 
     private static void printProblem(PartsDirectory directory, SharedProblem problem, PrintWriter out) {
-        ResultSummary.printHeading(problem.id(), problem.describeTitle(), problem.change(), out);
+        ResultSummary.printHeading(Formats.sanitizeText(problem.id()), problem.describeTitle(), problem.change(), out);
         printField(
                 "affects",
                 PartsResultBuilder.formatNames(problem.flows().isEmpty() ? problem.parts() : problem.flows()),

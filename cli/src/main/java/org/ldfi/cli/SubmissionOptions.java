@@ -117,14 +117,15 @@ final class SubmissionOptions {
 
     private CampaignPlan createDividedPlan(
             TargetSpec.MeshText mesh, ToIntFunction<TargetFactory> workerCounter, @Nullable Path baselinePath) {
+        PartBaselines baselines = new PartBaselines(baselinePath, true);
         PartPlan plan = PartPlan.create(
                 mesh,
                 registeredName != null,
                 campaignOptions.selectParts(mesh),
                 campaignOptions,
                 requestsOption,
+                baselines,
                 workerCounter);
-        PartBaselines baselines = new PartBaselines(baselinePath, true);
         return CampaignPlan.createDivided(
                 plan,
                 search -> createDefinition(

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.ldfi.cli.report.PartBaselines;
 import org.ldfi.mesh.CampaignPart;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.UnreachedSteps;
@@ -100,6 +101,7 @@ final class ValidateCommand extends Subcommand {
                 campaignOptions.selectParts(mesh),
                 campaignOptions,
                 requestsOption,
+                new PartBaselines(null, true),
                 campaignOptions::getWorkerCount);
         getOut().println(Formats.sanitizeText(mesh.describeSource()) + " is valid");
         printField("mesh", describeMesh(mesh.parseDocument().flows().get(0)));

@@ -95,6 +95,20 @@ class PartChainTest {
     }
 
     @Test
+    void partWithoutPointsInTheSampleStillTestsItsOpenFindings() throws IOException {
+        Files.writeString(
+                mesh, MESH.replace("[{call: art.get, map: {unavailable: degraded}}, {call: drm", "[{call: drm"));
+        runNight("monday").assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(runNight("alone", phoneOption).assertExitCode(ExitCode.OK).out())
+                .contains("no injection point in scope: play");
+        assertThat(runNight("tuesday", phoneOption, formatBaseline("monday"))
+                        .assertExitCode(ExitCode.FINDINGS)
+                        .out())
+                .contains("1 ongoing");
+    }
+
+    @Test
     void addedScopeLeavesTheBaselineToItsOwnScope() throws IOException {
         runNight("monday", "--flow=play").assertExitCode(ExitCode.FINDINGS);
         Files.writeString(

@@ -61,7 +61,7 @@ final class OwnerPrinter {
             CompareCommand.printComparison(comparison, out);
             out.println();
         });
-        out.println("The whole campaign: " + verdictLine);
+        out.println("The whole campaign: " + sanitizeText(verdictLine));
     }
 
     private static String describeNames(Map<String, OwnerSummary> summariesByName) {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Request;
 import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.compare.WarmStart;
 import org.ldfi.report.parts.PartsResultBuilder;
@@ -84,6 +85,15 @@ public final class PartBaselines {
                 .flatMap(CampaignDirectory::findResult)
                 .map(baseline -> WarmStart.addGuesses(baseline, options))
                 .orElse(options);
+    }
+
+    /** Returns the requests of the open findings that the part with {@code key} inherits. */
+    public List<Request> listOpenRequests(PartKey key) {
+        return findBaseline(key).flatMap(PartBaselines::readOpenFindings).stream()
+                .flatMap(pending -> pending.changes().stream())
+                .map(change -> change.finding().request())
+                .distinct()
+                .toList();
     }
 
     /** Returns a warning if a part of the baseline has open findings, and is paired with none of {@code keys}. */

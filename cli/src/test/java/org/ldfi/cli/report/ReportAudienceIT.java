@@ -182,7 +182,7 @@ class ReportAudienceIT extends BrowserTestBase {
         browser.openReport(run.path(), DESKTOP_WIDTH, "#problem-" + problemId);
 
         assertThat(browser.getText(".problem-body > p"))
-                .contains("ldfi accept DIR " + id)
+                .contains("ldfi accept DIR " + id, "--reason TEXT --owner NAME --expires YYYY-MM-DD")
                 .doesNotContain(problemId);
         assertThat(browser.getText("main")).contains("not accepted").doesNotContain("expired");
         Campaigns.execute("report", run.path(), "--accepted", writeEntry(id, "2999"))
