@@ -279,6 +279,24 @@ class CampaignDriverTest {
     }
 
     @Test
+    void finishedPartsGetTheirReportsWhileTheOthersRun() throws IOException {
+        runLdfi("run", mesh, "--scope=instances", "--output", output);
+        Path finishedReport = output.resolve("parts/play.instances/report.html");
+        Files.delete(finishedReport);
+        Files.delete(output.resolve("parts/browse.instances/result.json"));
+        AtomicBoolean hadReport = new AtomicBoolean();
+
+        runCampaign(
+                (request, call) -> {
+                    hadReport.set(Files.exists(finishedReport));
+                    return call.get();
+                },
+                "--scope=instances");
+
+        assertThat(hadReport).as("at the last call of the coordinator").isTrue();
+    }
+
+    @Test
     void partOfAResumeStoresTheWarmStartOfItsLoggedDefinition() {
         Path monday = directory.resolve("monday");
         runLdfi("run", mesh, "--scope=instances", "--no-probes", "--output", monday);

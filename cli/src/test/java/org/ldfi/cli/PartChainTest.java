@@ -151,6 +151,17 @@ class PartChainTest {
     }
 
     @Test
+    void interruptedRunStaysResumableAfterAReport() throws IOException {
+        runNight("monday");
+        assertThat(OutputLayout.read(monday).holdsInterruptedRun()).isFalse();
+        deleteResults(monday);
+
+        runLdfi("report", monday).assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(OutputLayout.read(monday).holdsInterruptedRun()).isTrue();
+    }
+
+    @Test
     void reportAfterAKillKeepsTheBaselineAndTheAcceptances() throws IOException {
         runNight("monday");
         String acceptedOption = acceptFinding();
