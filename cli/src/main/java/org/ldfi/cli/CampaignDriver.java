@@ -49,7 +49,7 @@ final class CampaignDriver {
     private static final int MIN_RUNNING_COUNT = 2;
 
     /** Each submission sends a whole definition, so a full cluster gets few of them. */
-    private static final Duration CAPACITY_RETRY_INTERVAL = Duration.ofSeconds(2);
+    static final Duration CAPACITY_RETRY_INTERVAL = Duration.ofSeconds(2);
 
     private final CampaignPlan plan;
     private final CampaignOutput output;

@@ -15,6 +15,7 @@ import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.cli.report.PartBaselines;
 import org.ldfi.cli.report.ReportOptions;
+import org.ldfi.model.InputException;
 import org.ldfi.report.Report;
 import org.ldfi.report.compare.Rerunner;
 import org.ldfi.report.store.CampaignDirectory;
@@ -205,6 +206,12 @@ public final class CampaignOutput implements AutoCloseable {
     public int rewriteReports(PrintWriter out) {
         for (int index = 0; index < partOptions.size(); index++) {
             reportStoredPart(index, ReportOptions::rewriteReports);
+        }
+        // The run may have been killed before it had stored the inputs of each part, so this must not become a
+        // baseline.
+        if (reportedIndexes.isEmpty() && !CampaignDirectory.ofPart(getPath()).hasResult()) {
+            throw new InputException(
+                    getPath() + ": the campaign has no result.json yet; repeat its 'ldfi run' command to resume it");
         }
         return layout.publishResult(out, false);
     }

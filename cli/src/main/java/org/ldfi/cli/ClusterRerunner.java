@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -17,6 +18,7 @@ import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.model.CapacityException;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultSet;
@@ -149,14 +151,26 @@ record ClusterRerunner(
                 .toList());
     }
 
+    /** Waits while the cluster is full. */
     private long submitCampaign(SearchOptions options) {
-        return client.submitCampaign(definition.toBuilder()
-                        .setSubmissionKey("rerun-" + UUID.randomUUID())
-                        .setSearchOptions(SolverCodec.encodeOptions(options))
-                        .clearMaxExperiments()
-                        .setMaxDurationMs(Math.max(1, Math.min(remainingMs.getAsLong(), MAX_DURATION.toMillis())))
-                        .build())
-                .getCampaignId();
+        CampaignDefinition.Builder rerun = definition.toBuilder()
+                .setSubmissionKey("rerun-" + UUID.randomUUID())
+                .setSearchOptions(SolverCodec.encodeOptions(options))
+                .clearMaxExperiments();
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                rerun.setMaxDurationMs(Math.max(1, Math.min(remainingMs.getAsLong(), MAX_DURATION.toMillis())));
+                return client.submitCampaign(rerun.build()).getCampaignId();
+            } catch (CapacityException e) {
+                if (remainingMs.getAsLong() <= CampaignDriver.CAPACITY_RETRY_INTERVAL.toMillis()) {
+                    throw e;
+                }
+                if (attemptCount == 1) {
+                    err.println("Waiting for capacity: " + Formats.sanitizeText(String.valueOf(e.getMessage())));
+                }
+                LockSupport.parkNanos(CampaignDriver.CAPACITY_RETRY_INTERVAL.toNanos());
+            }
+        }
     }
 
     private List<Rerun> readReruns(Experiment experiment, FaultFilter filter, CampaignStatus status, boolean isSearch) {

@@ -1,5 +1,7 @@
 package org.ldfi.cli;
 
+import static org.ldfi.campaign.proto.Verdict.VERDICT_NONE;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -135,10 +137,12 @@ public final class InterruptedRuns {
         List<Optional<CampaignSummary>> summaries = group.get().parts();
         for (int index = 0; index < Math.min(summaries.size(), layout.countParts()); index++) {
             CampaignDirectory part = CampaignDirectory.ofPart(layout.resolvePart(index));
-            if (summaries.get(index).isPresent()
-                    && (!part.isComplete() || part.findUnfinishedRun().isPresent())) {
-                exportPart(
-                        log, layout, index, summaries.get(index).orElseThrow().getCampaignId());
+            CampaignSummary summary = summaries.get(index).orElse(null);
+            if (summary != null
+                    && (!part.isComplete()
+                            || part.findUnfinishedRun().isPresent()
+                            || summary.getRetractedVerdict() != VERDICT_NONE)) {
+                exportPart(log, layout, index, summary.getCampaignId());
             }
         }
         return group;

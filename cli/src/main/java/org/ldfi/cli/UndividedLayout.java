@@ -22,7 +22,7 @@ final class UndividedLayout implements OutputLayout {
     private final CampaignManifest manifest;
     private final List<String> warnings = new ArrayList<>();
     private @Nullable CampaignDirectoryWriter writer;
-    private @Nullable Report report;
+    private @Nullable Report partReport;
 
     UndividedLayout(Path path, CampaignManifest manifest) {
         this.path = path;
@@ -88,8 +88,8 @@ final class UndividedLayout implements OutputLayout {
     }
 
     @Override
-    public void addReport(int partIndex, Report partReport) {
-        report = partReport;
+    public void addReport(int partIndex, Report report) {
+        partReport = report;
     }
 
     @Override
@@ -103,9 +103,7 @@ final class UndividedLayout implements OutputLayout {
 
     @Override
     public int publishResult(PrintWriter out, boolean listsProblems) {
-        if (report == null) {
-            throw CampaignDirectory.createNoResultError(path);
-        }
+        Report report = Objects.requireNonNull(partReport);
         if (listsProblems) {
             ResultSummary.printProblems(report, path, out);
         }

@@ -13,6 +13,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,6 +39,7 @@ import org.ldfi.model.CapacityException;
 import org.ldfi.model.InputException;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignManifest;
+import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.report.store.StopReason;
 import org.ldfi.report.store.UnfinishedRun;
@@ -121,11 +123,7 @@ class CampaignDriverTest {
         cluster.close();
     }
 
-    private int runCampaign(Interceptor interceptor, String... options) {
-        Arguments arguments = CommandLine.populateCommand(
-                new Arguments(),
-                Stream.concat(Stream.of(mesh.toString(), "--workers=2", "--output=" + output), Stream.of(options))
-                        .toArray(String[]::new));
+    private CampaignClient createClient(Interceptor interceptor) {
         ClientService service = (ClientService) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {ClientService.class},
@@ -136,7 +134,15 @@ class CampaignDriverTest {
                         throw new LinkageError(method.getName(), e);
                     }
                 }));
-        Host host = new Host(new CampaignClient(service, Duration.ZERO), directory.resolve("absent"));
+        return new CampaignClient(service, Duration.ZERO);
+    }
+
+    private int runCampaign(Interceptor interceptor, String... options) {
+        Arguments arguments = CommandLine.populateCommand(
+                new Arguments(),
+                Stream.concat(Stream.of(mesh.toString(), "--workers=2", "--output=" + output), Stream.of(options))
+                        .toArray(String[]::new));
+        Host host = new Host(createClient(interceptor), directory.resolve("absent"));
         RunDeadline deadline = new RunDeadline(DURATION_MS, elapsedMs::get);
         try (EmbeddedTarget target = arguments.submissionOptions.openLocalTarget(DISCARDED)) {
             CampaignPlan plan =
@@ -211,6 +217,23 @@ class CampaignDriverTest {
 
         assertThat(exitCode).isEqualTo(ExitCode.FINDINGS);
         assertThat(PartsDirectory.listCampaigns(output)).hasSize(5).allMatch(CampaignDirectory::isComplete);
+    }
+
+    @Test
+    void rerunWaitsForAFullCluster() {
+        runCampaign((request, call) -> call.get(), "--flow=browse");
+        AtomicBoolean isFull = new AtomicBoolean(true);
+        CampaignClient client = createClient((request, call) -> {
+            if (request instanceof SubmitRequest && isFull.getAndSet(false)) {
+                throw new CapacityException("100 campaigns are running");
+            }
+            return call.get();
+        });
+        FindingRecord finding = findPart(output).readResult().findings().get(0);
+
+        assertThat(new ClusterRerunner(client, client.getDefinition(1), null, () -> DURATION_MS, DISCARDED)
+                        .rerunExperiments(List.of(finding.toExperiment())))
+                .anyMatch(rerun -> rerun.findingId().equals(finding.id()));
     }
 
     @Test
