@@ -47,7 +47,7 @@ public final class CompareCommand extends Subcommand {
         CampaignDirectory baseline = InterruptedRuns.openDirectory(oldPath, getErr());
         CampaignDirectory current = InterruptedRuns.openDirectory(newPath, getErr());
         CampaignResult result = current.readResult();
-        Comparison comparison = DirectoryTraces.useSource(current, false, source -> {
+        Comparison comparison = DirectoryTraces.useSource(current, source -> {
             Rerunner rerunner = new LocalRerunner(current, source, () -> Long.MAX_VALUE, getErr());
             CampaignProfiles baselineProfiles = DirectoryProfiles.open(baseline);
             FindingJudge judge = new FindingJudge(DirectoryProfiles.open(current), baselineProfiles, source, rerunner);

@@ -15,12 +15,8 @@ final class DirectoryTraces {
 
     private DirectoryTraces() {}
 
-    /**
-     * Applies {@code action} to the source. A target that cannot be opened gives a source that says why.
-     *
-     * @param mayRunCommands whether a target other than the emulator may be started
-     */
-    static <T> T useSource(CampaignDirectory directory, boolean mayRunCommands, Function<TraceSource, T> action) {
+    /** Applies {@code action} to the source. Only a mesh is opened; any other target gives a source that says why it has no traces. */
+    static <T> T useSource(CampaignDirectory directory, Function<TraceSource, T> action) {
         String encodedSpec = directory.readManifest().targetSpec();
         if (encodedSpec.isEmpty()) {
             return action.apply(
@@ -28,7 +24,7 @@ final class DirectoryTraces {
                             "this machine lacked the target's registration; name the target in 'ldfi report' or 'ldfi replay'"));
         }
         TargetSpec spec = TargetSpec.fromJson(encodedSpec);
-        if (spec.runsCommands() && !mayRunCommands) {
+        if (spec.runsCommands()) {
             return action.apply(TraceSource.ofUnavailableTarget(
                     "the target was not started again; 'ldfi report' starts it if you name it"));
         }

@@ -266,7 +266,7 @@ public final class ReportOptions {
             CampaignDirectory directory, boolean mayRunCommands, Function<TraceSource, Report> writer) {
         return attachedTarget != null && (mayRunCommands || !attachedTarget.runsCommands())
                 ? DirectoryTraces.useSource(directory, attachedTarget, writer)
-                : DirectoryTraces.useSource(directory, false, writer);
+                : DirectoryTraces.useSource(directory, writer);
     }
 
     private Report writeReports(

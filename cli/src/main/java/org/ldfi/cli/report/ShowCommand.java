@@ -186,7 +186,6 @@ public final class ShowCommand extends Subcommand {
                 .findDiagnosis(finding)
                 .orElseGet(() -> Objects.requireNonNull(DirectoryTraces.useSource(
                                 directory,
-                                false,
                                 source -> Diagnoses.collectDiagnoses(List.of(finding), List.of(), source, trace -> {}))
                         .get(finding.id())));
     }
