@@ -207,6 +207,14 @@ def run_invocation(invocation: Invocation, request: str) -> tuple[Span, str | No
     return root, None if verdict == "pass" else f"{root.result}; final check: {verdict}"
 
 
+def list_counters(spans: list[Json], promises: Promises | None) -> Json:
+    """Returns the fields by which ldfi detects a misspelt counter. One that a handler tests needs no final check."""
+    asserted = set(promises.checked_state if promises else ())
+    added = {span["key"] for span in spans if span["kind"] == "counter_add"}
+    tested = {span["key"] for span in spans if span["kind"] == "counter_test"}
+    return {"asserted_counters": sorted(asserted), "incremented_counters": sorted(added - (tested - asserted))}
+
+
 def serve_handlers(
     handlers: dict[str, Callable[[Context], str]],
     version: str | None = None,
@@ -225,7 +233,8 @@ def serve_handlers(
         root, reason = run_invocation(invocation, request)
         encoder = Encoder()
         spans = [encoder.encode_span(span, parent) for span, parent in root.walk_tree()]
-        return {"outcome": "pass" if root.result == "pass" else "fail", "reason": reason, **build, "spans": spans}
+        outcome = "pass" if root.result == "pass" else "fail"
+        return {"outcome": outcome, "reason": reason, **build, "spans": spans, **list_counters(spans, promises)}
 
     declarations: Json = {"probes": True}
     if deployment is not None:

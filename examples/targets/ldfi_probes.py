@@ -138,8 +138,8 @@ def serve_handlers(
         answer: dict[str, Any]
         if "sessions" in message:
             # A structured target gets one invocation in each session.
-            traces = [trace_run(handlers, session[0], version, deployment) | promises for session in message["sessions"]]
-            answer = {"traces": traces}
+            traces = [trace_run(handlers, session[0], version, deployment) for session in message["sessions"]]
+            answer = {"traces": [trace | promises for trace in traces]}
         else:
             answer = trace_run(handlers, message, version, deployment) | promises | {"structured_probes": offers_probes}
         if deployment:

@@ -37,6 +37,16 @@ class LauncherIT {
     }
 
     @Test
+    void meshPastTheLimitOfValuesIsRefusedOnASmallHeap() throws Exception {
+        Path mesh = Files.writeString(
+                directory.resolve("large.yaml"), "requests:\n" + "- {tier: gold}\n".repeat(2_100_000));
+
+        Shell.createInCheckout(directory)
+                .runCommand("LDFI_JAVA_OPTIONS='-Xmx512m -XX:+ExitOnOutOfMemoryError' ./ldfi validate '" + mesh + "'")
+                .assertRefused("exceeds the limit of 4000000 values");
+    }
+
+    @Test
     void killedRunResumesWithTheSameCommand() throws Exception {
         Shell shell = Shell.createInCheckout(directory);
         String command = "exec ./ldfi run examples/playback-small.yaml --workers 4 --pack off --experiment-delay 40ms";

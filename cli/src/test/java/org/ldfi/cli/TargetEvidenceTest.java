@@ -101,6 +101,30 @@ class TargetEvidenceTest {
         assertThat(joinLines(result)).contains("not marked as structured").doesNotContain("attributes_traced");
     }
 
+    /** No run makes a refund, and the client tests its budget itself, so that assertion is no misspelling. */
+    @ParameterizedTest
+    @CsvSource({"charges, charges, 1", "charges, chargs, 3", "budget, refunds, 0"})
+    void misspeltCounterOfTheFinalCheckLeavesNoVerdict(String addedKey, String checkedKey, int expectedExitCode)
+            throws IOException {
+        CommandResult result = runCampaign("""
+                from ldfi_plain import Promises, serve_handlers
+
+                def run_client(context):
+                    context.test_counter("spent", "budget", 9)
+                    return "pass" if any(context.call_instance("pay", f"bank.{n}", 50) == "ok" for n in range(2)) else "unpaid"
+
+                def check_counts(counts):
+                    return "twice" if counts.has_at_least("%2$s", 2) else "pass"
+
+                handlers = {"client": run_client, "bank": lambda context: context.add_to_counter("add", "%1$s") or "ok"}
+                serve_handlers(handlers, promises=Promises(["budget", "%1$s"], check_counts, ["%2$s"]))
+                """.formatted(addedKey, checkedKey));
+
+        result.assertExitCode(expectedExitCode);
+        assertThat(joinLines(result).contains("[unused-counter: chargs]"))
+                .isEqualTo(expectedExitCode == ExitCode.INCOMPLETE);
+    }
+
     private CommandResult runCampaign(String mainProgram, String... options) throws IOException {
         Path script = Files.writeString(directory.resolve("shop.py"), SHOP + mainProgram);
         String command = "PYTHONPATH='%s' python3 -B '%s'".formatted(Examples.findFile("targets"), script);

@@ -35,7 +35,11 @@ public final class YamlTreeBuilder {
     /** The values read so far, without keys and with aliases expanded. */
     private long valueCount;
 
-    private YamlTreeBuilder(Parser parser, String sourceName, int firstLine) {
+    /** Whether collections get their elements. Without them, a pass only checks the limits. */
+    private final boolean keepsElements;
+
+    private YamlTreeBuilder(Parser parser, String sourceName, int firstLine, boolean keepsElements) {
+        this.keepsElements = keepsElements;
         this.firstLine = firstLine;
         this.parser = parser;
         this.sourceName = sourceName;
@@ -57,6 +61,20 @@ public final class YamlTreeBuilder {
 
     private static <T> T parseWith(
             String text, String sourceName, int firstLine, Function<YamlTreeBuilder, T> rootReader) {
+        // The tree of a file at the limit may not fit into the heap. A value takes two characters, and an alias no
+        // memory.
+        if (text.length() > 2 * MAX_EXPANDED_NODES) {
+            readText(text, sourceName, firstLine, false, YamlTreeBuilder::readDocuments);
+        }
+        return readText(text, sourceName, firstLine, true, rootReader);
+    }
+
+    private static <T> T readText(
+            String text,
+            String sourceName,
+            int firstLine,
+            boolean keepsElements,
+            Function<YamlTreeBuilder, T> rootReader) {
         // With a smaller buffer, the library's reader takes quadratic time on a long scalar or comment.
         LoadSettings settings = LoadSettings.builder()
                 .setCodePointLimit(TextFile.MAX_BYTES)
@@ -64,7 +82,8 @@ public final class YamlTreeBuilder {
                 .build();
         StreamReader reader = new StreamReader(settings, text);
         try {
-            return rootReader.apply(new YamlTreeBuilder(new ParserImpl(settings, reader), sourceName, firstLine));
+            return rootReader.apply(
+                    new YamlTreeBuilder(new ParserImpl(settings, reader), sourceName, firstLine, keepsElements));
         } catch (MarkedYamlEngineException exception) {
             int line = exception.getProblemMark().map(Mark::getLine).orElse(0) + firstLine;
             String context = exception
@@ -164,7 +183,6 @@ public final class YamlTreeBuilder {
         return node;
     }
 
-    /** Refuses the file at the first value past the limit, since the tree of the whole file may not fit into the heap. */
     private void countValues(YamlNode position, long count) {
         valueCount += count;
         if (valueCount > MAX_EXPANDED_NODES) {
@@ -182,29 +200,37 @@ public final class YamlTreeBuilder {
     private YamlNode readSequence(YamlNode position, int depth) {
         List<YamlNode> items = new ArrayList<>();
         String itemLabel = "an item of " + position.label();
+        long firstValueCount = valueCount;
+        int height = 0;
         while (!parser.checkEvent(Event.ID.SequenceEnd)) {
-            items.add(readNode(itemLabel, depth + 1));
+            YamlNode item = readNode(itemLabel, depth + 1);
+            height = Math.max(height, item.height() + 1);
+            if (keepsElements) {
+                items.add(item);
+            }
         }
         parser.next();
-        return createCollection(position, items, null, items);
+        return createCollection(position, items, null, firstValueCount, height);
     }
 
     private YamlNode readMapping(YamlNode position, int depth) {
         Map<String, YamlNode.Entry> entries = new LinkedHashMap<>();
-        List<YamlNode> values = new ArrayList<>();
+        long firstValueCount = valueCount;
+        int height = 0;
         while (!parser.checkEvent(Event.ID.MappingEnd)) {
             YamlNode key = readNode("a key", depth + 1);
             valueCount -= key.expandedSize();
             YamlNode value = readNode(YamlNode.quote(key.asString()), depth + 1);
-            YamlNode.Entry previous = entries.put(key.asString(), new YamlNode.Entry(key, value));
+            YamlNode.Entry previous =
+                    keepsElements ? entries.put(key.asString(), new YamlNode.Entry(key, value)) : null;
             if (previous != null) {
                 throw key.createError("duplicate key " + YamlNode.quote(key.asString()) + ", first used on line "
                         + previous.key().line());
             }
-            values.add(value);
+            height = Math.max(height, value.height() + 1);
         }
         parser.next();
-        YamlNode mapping = createCollection(position, null, entries, values);
+        YamlNode mapping = createCollection(position, null, entries, firstValueCount, height);
         YamlNode.Entry merge = entries.remove(MERGE_KEY);
         if (merge != null) {
             for (YamlNode source : merge.value().items() == null
@@ -220,13 +246,9 @@ public final class YamlTreeBuilder {
             YamlNode position,
             @Nullable List<YamlNode> items,
             @Nullable Map<String, YamlNode.Entry> entries,
-            List<YamlNode> children) {
-        long size = 1;
-        int height = 0;
-        for (YamlNode child : children) {
-            size += child.expandedSize();
-            height = Math.max(height, child.height() + 1);
-        }
+            long firstValueCount,
+            int height) {
+        long size = 1 + valueCount - firstValueCount;
         return new YamlNode(sourceName, position.line(), position.label(), null, items, entries, size, height);
     }
 }

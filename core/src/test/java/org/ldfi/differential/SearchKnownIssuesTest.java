@@ -1,0 +1,43 @@
+package org.ldfi.differential;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.ldfi.ExpectedFailure;
+import org.ldfi.mesh.emulator.Emulator;
+import org.ldfi.meshfile.MeshFile;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultKind;
+import org.ldfi.model.Request;
+import org.ldfi.solver.Search;
+import org.ldfi.solver.SearchOptions;
+
+/** The known issues of the search. */
+class SearchKnownIssuesTest {
+    @Test
+    @ExpectedFailure
+    void setThatFailsTwoExportsHasTheCauseOfItsRun() {
+        Emulator emulator = new Emulator(MeshFile.parse("""
+                version: 2
+                entry: {name: checkout, call: shop.checkout, timeout_ms: 500}
+                telemetry:
+                  exports:
+                    - services: [shop]
+                      step: {name: app-export, call: collector.ingest, timeout_ms: 100}
+                    - services: [collector]
+                      step: {name: infra-export, call: store.put, replica: 1, timeout_ms: 100}
+                services:
+                  shop: {endpoints: {checkout: {}}}
+                  collector: {endpoints: {ingest: {steps: [{call: store.put, replica: 0, timeout_ms: 50}]}}}
+                  store: {replicas: 2, hosts: [n1], endpoints: {put: {}}}
+                """, "mesh"));
+        SearchOptions options = new OptionsBuilder(List.of(Request.EMPTY), 2)
+                .setFilter(new FaultFilter(List.of(FaultKind.CRASH, FaultKind.HOST_OUTAGE), List.of(), List.of()))
+                .setPacking(SearchOptions.Packing.ON)
+                .build();
+        Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
+
+        new SimulatedCampaign(search, () -> emulator, 1).runToEnd(unused -> {});
+
+        SearchAssertions.assertCausesMatchRuns(search, emulator);
+    }
+}
