@@ -140,6 +140,7 @@ public final class FindingJudge {
         if (knownProfiles.isEmpty()) {
             return Decision.ofExcess("finding " + finding.id() + " is new");
         }
+        runs.discardEmulatedRuns();
         SymptomComparer comparer = new SymptomComparer(finding, profiles, runs, reference.isPin());
         Map<FindingProfile, Decision> decisions = new LinkedHashMap<>();
         knownProfiles.forEach(known -> decisions.computeIfAbsent(known, comparer::compareSymptoms));

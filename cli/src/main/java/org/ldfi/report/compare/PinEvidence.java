@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
@@ -28,9 +28,9 @@ public record PinEvidence(
         long experimentCount,
         List<Rerun> reruns,
         List<TracedRun> tracedRuns,
-        SortedMap<String, Request> requests,
-        SortedMap<String, FindingProfile> completions,
-        SortedMap<String, Experiment> witnesses) {
+        NavigableMap<String, Request> requests,
+        NavigableMap<String, FindingProfile> completions,
+        NavigableMap<String, Experiment> witnesses) {
     /** @param calls null if the run does not show the finding with {@code findingId} */
     public record TracedRun(String findingId, Experiment experiment, Symptoms.@Nullable Calls calls) {}
 

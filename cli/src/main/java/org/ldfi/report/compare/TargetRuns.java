@@ -10,6 +10,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Request;
 import org.ldfi.report.compare.Comparison.Rerun;
@@ -42,7 +44,6 @@ final class TargetRuns {
         this.source = source;
         this.rerunner = rerunner;
         this.earlierRequests = earlierRequests;
-        // A mesh gives every result again, so none is stored.
         reruns = source.isEmulated() ? new ArrayList<>() : evidence.reruns();
         tracedRuns = source.isEmulated() ? new ArrayList<>() : evidence.tracedRuns();
     }
@@ -110,7 +111,7 @@ final class TargetRuns {
         if (streamFailures(experiment).noneMatch(rerun -> isRunOf(finding, rerun.findingId()))) {
             return hasAnswer(experiment) ? Optional.of(false) : Optional.empty();
         }
-        List<Experiment> subsets = streamProperSubsets(experiment).distinct().toList();
+        List<Experiment> subsets = listProperSubsets(experiment);
         collectAnswers(subsets);
         if (subsets.stream().anyMatch(subset -> !listReasons(subset).isEmpty())) {
             return Optional.of(false);
@@ -118,12 +119,26 @@ final class TargetRuns {
         return subsets.stream().allMatch(this::hasAnswer) ? Optional.of(true) : Optional.empty();
     }
 
-    /** A rerun has checked the request without faults already. */
-    private static Stream<Experiment> streamProperSubsets(Experiment experiment) {
-        return experiment.faults().faults().stream()
-                .map(experiment::withoutFault)
+    /** Each subset keeps the given faults. A rerun has checked the request without faults already. */
+    private List<Experiment> listProperSubsets(Experiment experiment) {
+        FaultSet optional = profiles.getOptions().filter().removeGivenFaults(experiment.faults());
+        List<Experiment> subsets = new ArrayList<>(List.of(experiment));
+        for (Fault fault : optional.faults()) {
+            subsets.addAll(subsets.stream().map(subset -> subset.withoutFault(fault)).toList());
+        }
+        return subsets.stream()
+                .skip(1)
                 .filter(subset -> subset.faults().size() > 0)
-                .flatMap(subset -> Stream.concat(Stream.of(subset), streamProperSubsets(subset)));
+                .toList();
+    }
+
+    /** A mesh gives every result again, and the runs of one finding are of no use for the next. */
+    void discardEmulatedRuns() {
+        if (source.isEmulated()) {
+            reruns.clear();
+            tracedRuns.clear();
+            attemptedExperiments.clear();
+        }
     }
 
     /** A single run lacks the model from which the inferred search took its cause, and gives a former id. */

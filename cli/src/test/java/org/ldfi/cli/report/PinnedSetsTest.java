@@ -110,9 +110,15 @@ class PinnedSetsTest {
         assertNight(nights.runProgram(program.formatted("True"), options), ExitCode.FINDINGS, "gifts@1/charge@1");
     }
 
-    @Test
-    void setOfAnUnpinnedRequestIsWorseOnlyIfItFailsAPinnedRequestToo() {
-        String mesh = CHARGE_MESH.formatted("wallet.debit", 2);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void setOfAnUnpinnedRequestIsWorseOnlyIfItFailsAPinnedRequestToo(boolean hasGivenFault) {
+        String mesh = replaceOnce(
+                        CHARGE_MESH.formatted("wallet.debit", 2),
+                        "max_faults: 1,",
+                        hasGivenFault ? "max_faults: 1, given: 'outage:log'," : "max_faults: 1,")
+                .replace("steps:\n", "steps:\n          - {call: log.put, map: {unavailable: ok}}\n")
+                + "  log: {endpoints: {put: {}}}\n";
         nights.acceptFindings(
                 nights.runMesh(mesh, nights.createRequestsOption(FILM)).path());
         String sample = nights.createRequestsOption(GIFT);
