@@ -189,7 +189,7 @@ record ClusterRerunner(
                         filter.addGivenFaults(finding.experiment()),
                         finding.judgement().withCause(finding.cause()),
                         true)));
-        if (summary.getStopReason() != StopReason.STOP_REASON_COMPLETE && !summary.getHasEmptyScope()) {
+        if (!isComplete(status)) {
             return reruns;
         }
         // No search goes beyond a request that fails without faults.
@@ -202,6 +202,15 @@ record ClusterRerunner(
             reruns.add(new Rerun(experiment, "", runExperiments.contains(experiment), "", "", null));
         }
         return reruns;
+    }
+
+    private static boolean isComplete(CampaignStatus status) {
+        CampaignSummary summary = status.getSummary();
+        return summary.getStopReason() == StopReason.STOP_REASON_COMPLETE
+                || summary.getHasEmptyScope()
+                || (summary.getStopReason() == StopReason.STOP_REASON_UNTESTED
+                        && status.getCoverage().getOpenGapsList().stream()
+                                .noneMatch(gap -> Rerunner.isWithholdingGap(gap.getKind())));
     }
 
     private boolean hasSameBuild(CampaignSummary summary) {

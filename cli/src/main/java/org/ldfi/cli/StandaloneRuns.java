@@ -48,8 +48,9 @@ record StandaloneRuns(TargetFactory factory, List<Request> requests, RunDeadline
     private List<Rerun> rerunExperiments(Rerunner rerunner, List<Experiment> experiments) {
         try {
             Result<List<Rerun>> result = repeatUntilValid(() -> rerunner.rerunExperiments(experiments));
+            boolean isTested = result.openGaps().stream().map(CoverageGap::kind).noneMatch(Rerunner::isWithholdingGap);
             return result.value().stream()
-                    .filter(rerun -> result.openGaps().isEmpty() || rerun.cause() != null)
+                    .filter(rerun -> isTested || rerun.cause() != null)
                     .toList();
         } catch (IncompleteException e) {
             err.println("The reruns of earlier findings have no answer: "

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * on any worker increments it, and some run increments a counter that has no assertion. Thread-safe.
  */
 public final class CounterNameCheck {
-    private static final String GAP_KIND = "unused-counter";
+    public static final String GAP_KIND = "unused-counter";
 
     private final Set<String> usedCounters = new HashSet<>();
     private @Nullable CampaignContext campaign;

@@ -27,6 +27,7 @@ import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.FindingRecord;
 import org.ldfi.report.store.StopReason;
+import org.ldfi.report.trace.TraceSource;
 import org.ldfi.solver.FailingSet;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.diagram.FailingSetDiagram;
@@ -42,7 +43,6 @@ public final class CampaignProfiles {
     private final Supplier<TargetFacts> factsReader;
     private final Map<String, FindingSets> setsById = new HashMap<>();
     private final Map<FindingRecord, FindingProfile> profilesByFinding = new HashMap<>();
-    private final Map<String, Diagnosis> furtherDiagnosesById = new HashMap<>();
     private @Nullable TargetFacts facts;
     private @Nullable Inputs inputs;
 
@@ -116,18 +116,36 @@ public final class CampaignProfiles {
         return inputs;
     }
 
-    /** Returns the profiles for a pin. On a mesh they have the failed calls also of the findings that the report has not traced. */
+    /** Returns the profiles for a pin. On a mesh, further runs add counts, and the failed calls of a finding that has no diagnosis. */
     public List<FindingProfile> createPinnedProfiles(List<FindingRecord> findings) {
-        List<FindingRecord> untraced = findings.stream()
-                .filter(finding -> createProfile(finding).symptoms().calls() == null)
-                .toList();
         TargetFacts.Emulator emulator = getFacts().emulator();
-        if (emulator != null && !untraced.isEmpty()) {
-            furtherDiagnosesById.putAll(
-                    emulator.useSource(source -> Diagnoses.collectDiagnoses(untraced, List.of(), source, trace -> {})));
-            untraced.forEach(profilesByFinding::remove);
+        return emulator == null || findings.isEmpty()
+                ? findings.stream().map(this::createProfile).toList()
+                : emulator.useSource(source -> findings.stream()
+                        .map(finding -> createEmulatedProfile(finding, source))
+                        .toList());
+    }
+
+    private FindingProfile createEmulatedProfile(FindingRecord finding, TraceSource source) {
+        FindingProfile profile = createProfile(finding);
+        Symptoms symptoms = profile.symptoms();
+        Symptoms.Calls calls = symptoms.calls();
+        if (calls == null) {
+            calls = Diagnoses.collectDiagnoses(List.of(finding), List.of(), source, trace -> {}).values().stream()
+                    .flatMap(diagnosis -> Stream.ofNullable(diagnosis.root()))
+                    .map(root -> Symptoms.Calls.of(root, finding.request()))
+                    .findFirst()
+                    .orElse(null);
         }
-        return findings.stream().map(this::createProfile).toList();
+        List<Symptoms.Run> runs = hasCountingRuns(finding, symptoms.example())
+                ? getCountingRuns().collectEmulatedRuns(finding, getInputs().storedIndexes(), source)
+                : List.of();
+        return profile.withContent(
+                new Symptoms(symptoms.example(), runs, calls, symptoms.faultedCalls()), profile.sets());
+    }
+
+    private boolean hasCountingRuns(FindingRecord finding, Symptoms.Run example) {
+        return setsById.containsKey(finding.id()) && SymptomText.hasCount(example.reason());
     }
 
     /** @param finding one of the campaign's, or one that its comparison carries */
@@ -146,8 +164,7 @@ public final class CampaignProfiles {
                 : Math.max(finding.faults().size() - 1, isSearched ? searchedSize : 0);
         Symptoms.Run example = shared.countingRuns().createRun(finding.toExperiment(), finding.reason());
         Cause cause = finding.cause();
-        Optional<Diagnosis> diagnosis = Optional.ofNullable(furtherDiagnosesById.get(finding.id()))
-                .or(() -> shared.diagnoses().findDiagnosis(finding));
+        Optional<Diagnosis> diagnosis = shared.diagnoses().findDiagnosis(finding);
         return new FindingProfile(
                 finding.id(),
                 cause.refine(cause.service(), CommandTables.removeTables(cause), cause.mechanism())
@@ -158,8 +175,8 @@ public final class CampaignProfiles {
                 knownSize,
                 new Symptoms(
                         example,
-                        isSearched && SymptomText.hasCount(example.reason())
-                                ? shared.countingRuns().selectRuns(finding, shared.storedIndexes())
+                        hasCountingRuns(finding, example)
+                                ? shared.countingRuns().selectRuns(finding)
                                 : List.of(),
                         diagnosis
                                 .map(Diagnosis::root)

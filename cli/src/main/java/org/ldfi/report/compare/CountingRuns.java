@@ -19,6 +19,7 @@ import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.FindingRecord;
+import org.ldfi.report.trace.TraceSource;
 import org.ldfi.solver.FailingSet;
 import org.ldfi.solver.diagram.SetLabel;
 
@@ -54,11 +55,9 @@ final class CountingRuns {
         return SymptomText.maskText(reason, target.isEmulated() ? Request.EMPTY : experiment.request());
     }
 
-    /** Returns the reason with which {@code experiment} has failed in the campaign, if it has a digit. A mesh is quicker to run again. */
+    /** Returns the reason with which {@code experiment} has failed in the campaign, if it has a digit. */
     Optional<String> findReason(Experiment experiment) {
-        return target.isEmulated()
-                ? Optional.empty()
-                : Optional.ofNullable(getReasons().get(experiment));
+        return Optional.ofNullable(getReasons().get(experiment));
     }
 
     private Map<Experiment, String> getReasons() {
@@ -74,18 +73,19 @@ final class CountingRuns {
         return reasonsByExperiment;
     }
 
-    /** On a mesh it runs predicted sets too, for the requests with {@code requestIndexes}. Otherwise it selects among the campaign's runs. */
-    List<Symptoms.Run> selectRuns(FindingRecord finding, List<Integer> requestIndexes) {
-        TargetFacts.Emulator emulator = target.emulator();
-        if (emulator == null) {
-            Map<Experiment, String> reasons = getReasons();
-            return selectDiverse(listOwnRuns(finding), MAX_RUN_COUNT, reasons::get).stream()
-                    .map(experiment -> createRun(experiment, reasons.getOrDefault(experiment, "")))
-                    .toList();
-        }
+    /** Selects among the campaign's runs. */
+    List<Symptoms.Run> selectRuns(FindingRecord finding) {
+        Map<Experiment, String> reasons = getReasons();
+        return selectDiverse(listOwnRuns(finding), MAX_RUN_COUNT, reasons::get).stream()
+                .map(experiment -> createRun(experiment, reasons.getOrDefault(experiment, "")))
+                .toList();
+    }
+
+    /** Runs sets of {@code finding} on a mesh, predicted ones too, for its own request and those with {@code requestIndexes}. */
+    List<Symptoms.Run> collectEmulatedRuns(FindingRecord finding, List<Integer> requestIndexes, TraceSource source) {
         List<Experiment> experiments =
                 selectDiverse(listOwnExperiments(finding, requestIndexes), MAX_EMULATED_RUN_COUNT, any -> "");
-        return emulator.useSource(source -> new TraceRerunner(source, null).rerunExperiments(experiments)).stream()
+        return TargetRuns.runEmulated(source, experiments).stream()
                 .filter(rerun -> rerun.cause() != null)
                 .map(rerun -> createRun(rerun.experiment(), rerun.reason()))
                 .toList();
@@ -96,11 +96,12 @@ final class CountingRuns {
                 listSmallestSets(finding, null).stream().collect(Collectors.groupingBy(FailingSet::faults));
         List<Request> requests = directory.readManifest().options().requests();
         return getReasons().keySet().stream()
-                .filter(run -> setsByFaults.getOrDefault(run.faults(), List.of()).stream()
-                        .anyMatch(set -> set.seed() == run.seed()
-                                && set.requests().stream()
-                                        .mapToObj(requests::get)
-                                        .anyMatch(run.request()::equals)))
+                .filter(run -> !run.isProbe()
+                        && setsByFaults.getOrDefault(run.faults(), List.of()).stream()
+                                .anyMatch(set -> set.seed() == run.seed()
+                                        && set.requests().stream()
+                                                .mapToObj(requests::get)
+                                                .anyMatch(run.request()::equals)))
                 .toList();
     }
 

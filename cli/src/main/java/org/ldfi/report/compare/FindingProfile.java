@@ -66,7 +66,10 @@ public record FindingProfile(
     }
 
     FindingProfile withSet(FaultSet faults) {
-        FindingSets united = FindingSets.uniteSets(List.of(sets, FindingSets.of(faults)));
+        return withContent(symptoms, FindingSets.uniteSets(List.of(sets, FindingSets.of(faults))));
+    }
+
+    FindingProfile withContent(Symptoms newSymptoms, FindingSets newSets) {
         return new FindingProfile(
                 id,
                 idWithoutTables,
@@ -74,8 +77,8 @@ public record FindingProfile(
                 sampleDigest,
                 seed,
                 knownSize,
-                symptoms,
-                united,
+                newSymptoms,
+                newSets,
                 part,
                 seeds,
                 requestKeys,

@@ -2,6 +2,7 @@ package org.ldfi.report.compare;
 
 import java.util.List;
 import java.util.function.Function;
+import org.ldfi.model.CounterNameCheck;
 import org.ldfi.model.Experiment;
 import org.ldfi.report.compare.Comparison.Rerun;
 
@@ -20,6 +21,11 @@ public interface Rerunner {
      */
     default List<Rerun> searchScopes(List<Experiment> experiments) {
         return List.of();
+    }
+
+    /** Returns whether an open gap of {@code kind} voids a pass. The campaign has checked the counters' names, which a few runs cannot. */
+    static boolean isWithholdingGap(String kind) {
+        return !kind.equals(CounterNameCheck.GAP_KIND);
     }
 
     static Rerunner of(Rerunner rerunner, Function<List<Experiment>, List<Rerun>> searcher) {

@@ -23,7 +23,7 @@ final class SymptomText {
     private static final Pattern SMALL_NUMBER = Pattern.compile("\\d{1,3}");
 
     private static final Pattern IDENTIFIER_PREFIX = Pattern.compile(
-            "(?i)(?:[#/]|(?<![a-z])(?:id|pid|port|run|request|order|job|line|replica|shard|partition|node|instance|worker|thread"
+            "(?i)(?:[#/@]|(?<![a-z])(?:id|pid|port|run|request|order|job|line|replica|shard|partition|node|instance|worker|thread"
                     + "|ms|elapsed|took|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|mon|tue|wed|thu|fri|sat|sun)\\W{1,4})$");
     private static final Pattern TIME_UNIT =
             Pattern.compile("(?i) ?(?:[nuµm]?s|(?:milli|micro)?sec(?:ond)?s?|min(?:ute)?s?)\\b");

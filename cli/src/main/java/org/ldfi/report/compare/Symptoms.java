@@ -40,6 +40,11 @@ public record Symptoms(
             String requestDigest,
             String reason,
             @OptionalKey @Nullable StoredExperiment experiment) {
+        /** The releases before 0.7.0 took the number of an attempt for a count. */
+        public Run {
+            reason = reason.replaceAll("(?<=@)\\d+", SymptomText.MASK);
+        }
+
         static Run of(StoredExperiment experiment, String maskedReason) {
             return new Run(
                     FindingSets.toKey(experiment.faults()),

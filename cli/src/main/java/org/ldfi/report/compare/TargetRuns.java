@@ -69,8 +69,21 @@ final class TargetRuns {
 
     private void rerunExperiments(List<Experiment> experiments) {
         if (!experiments.isEmpty() && mayRun()) {
-            reruns.addAll(rerunner.rerunExperiments(experiments));
+            reruns.addAll(
+                    source.isEmulated() ? runEmulated(source, experiments) : rerunner.rerunExperiments(experiments));
         }
+    }
+
+    /** A mesh is deterministic, so unlike a {@link Rerunner} this runs each experiment once, and no control. */
+    static List<Rerun> runEmulated(TraceSource source, List<Experiment> experiments) {
+        return source
+                .mapTraces(
+                        experiments,
+                        trace -> Optional.ofNullable(trace.judgement())
+                                .map(judgement -> Rerun.of(trace.experiment(), judgement, true)))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     private boolean mayRun() {
@@ -119,16 +132,17 @@ final class TargetRuns {
         return subsets.stream().allMatch(this::hasAnswer) ? Optional.of(true) : Optional.empty();
     }
 
-    /** Each subset keeps the given faults. A rerun has checked the request without faults already. */
+    /** Each subset keeps the given faults. A {@link Rerunner} has checked the request without faults already. */
     private List<Experiment> listProperSubsets(Experiment experiment) {
         FaultSet optional = profiles.getOptions().filter().removeGivenFaults(experiment.faults());
         List<Experiment> subsets = new ArrayList<>(List.of(experiment));
         for (Fault fault : optional.faults()) {
-            subsets.addAll(subsets.stream().map(subset -> subset.withoutFault(fault)).toList());
+            subsets.addAll(
+                    subsets.stream().map(subset -> subset.withoutFault(fault)).toList());
         }
         return subsets.stream()
                 .skip(1)
-                .filter(subset -> subset.faults().size() > 0)
+                .filter(subset -> subset.faults().size() > 0 || source.isEmulated())
                 .toList();
     }
 

@@ -114,10 +114,10 @@ class PinnedSetsTest {
     @ValueSource(booleans = {false, true})
     void setOfAnUnpinnedRequestIsWorseOnlyIfItFailsAPinnedRequestToo(boolean hasGivenFault) {
         String mesh = replaceOnce(
-                        CHARGE_MESH.formatted("wallet.debit", 2),
-                        "max_faults: 1,",
-                        hasGivenFault ? "max_faults: 1, given: 'outage:log'," : "max_faults: 1,")
-                .replace("steps:\n", "steps:\n          - {call: log.put, map: {unavailable: ok}}\n")
+                                CHARGE_MESH.formatted("wallet.debit", 2),
+                                "max_faults: 1,",
+                                hasGivenFault ? "max_faults: 1, given: 'outage:log'," : "max_faults: 1,")
+                        .replace("steps:\n", "steps:\n          - {call: log.put, map: {unavailable: ok}}\n")
                 + "  log: {endpoints: {put: {}}}\n";
         nights.acceptFindings(
                 nights.runMesh(mesh, nights.createRequestsOption(FILM)).path());
