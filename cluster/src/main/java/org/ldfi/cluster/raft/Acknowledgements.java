@@ -10,7 +10,6 @@ import java.util.concurrent.Future;
  */
 final class Acknowledgements {
     private final List<Append> appends = new ArrayList<>();
-    private volatile boolean hasDroppedWrites;
 
     /** A state machine to which {@link AppendBarrier} reports the appends of its division. */
     interface Owner {
@@ -30,17 +29,5 @@ final class Acknowledgements {
                 .filter(append -> !append.reply().isDone())
                 .mapToLong(append -> append.firstIndex() - 1)
                 .reduce(commitIndex, Math::min);
-    }
-
-    void recordDroppedWrites() {
-        hasDroppedWrites = true;
-    }
-
-    /**
-     * Returns whether Ratis needs a restart. It counts a dropped write as in progress for ever, and a follower with such
-     * a write never starts an election ({@code FollowerState.outstandingOp}).
-     */
-    boolean hasDroppedWrites() {
-        return hasDroppedWrites;
     }
 }

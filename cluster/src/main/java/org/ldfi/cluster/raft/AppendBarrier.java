@@ -5,19 +5,16 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.ProtoUtils;
-import org.ldfi.campaign.Futures;
 
 /**
  * Keeps a follower from acknowledging an entry that it has not synced.
@@ -25,13 +22,15 @@ import org.ldfi.campaign.Futures;
  * <p>Ratis 3.3.0 waits only for the entries that a request adds to its cache ({@code SegmentedRaftLog.appendImpl}). It
  * answers a repeated request at once, although the first write may be in progress or may have failed.
  *
- * <p>When it installs a snapshot, it drops the queued writes and never completes their futures
- * ({@code SegmentedRaftLogWorker.syncWithSnapshot}). Their replies fail here, since every later reply would wait for them.
+ * <p>When it installs a snapshot, it drops the queued writes, including those that close and start a segment
+ * ({@code SegmentedRaftLogWorker.syncWithSnapshot}). Its log writer may then fail, and the dropped writes count as in progress
+ * for ever. So the last chunk of a snapshot waits here until the queue is empty.
  */
-@SuppressWarnings("CollectionUndefinedEquality") // A CompletableFuture equals only itself.
 final class AppendBarrier implements InvocationHandler {
+    /** After this long the snapshot is refused, and the leader sends it again. */
+    private static final long DRAIN_TIMEOUT_S = 20;
+
     private final RaftServer server;
-    private final Set<CompletableFuture<?>> pendingReplies = ConcurrentHashMap.newKeySet();
     private CompletableFuture<?> previousReply = CompletableFuture.completedFuture(null);
 
     private AppendBarrier(RaftServer server) {
@@ -75,29 +74,23 @@ final class AppendBarrier implements InvocationHandler {
         previousReply = reply;
         CompletableFuture<AppendEntriesReplyProto> checkedReply =
                 reply.thenApply(value -> checkSynced(value, division.getRaftLog()));
-        pendingReplies.add(checkedReply);
-        Futures.observeOutcome(checkedReply, (value, failure) -> pendingReplies.remove(checkedReply));
         if (division.getStateMachine() instanceof Acknowledgements.Owner owner) {
             owner.getAcknowledgements().addAppend(request.getEntries(0).getIndex(), checkedReply);
         }
         return checkedReply;
     }
 
-    /** Holds the lock of {@link #appendEntries}, so that every pending reply belongs to an append before the snapshot. */
+    /** Holds the lock of {@link #appendEntries}, so that no write is queued meanwhile. */
     private synchronized InstallSnapshotReplyProto finishSnapshot(InstallSnapshotRequestProto request)
             throws IOException {
-        InstallSnapshotReplyProto reply = server.installSnapshot(request);
-        if (reply.getResult() == InstallSnapshotResult.SUCCESS && !pendingReplies.isEmpty()) {
-            // Ratis has set the flush index to that of the snapshot, so checkSynced refuses the dropped entries after
-            // it.
-            previousReply = CompletableFuture.completedFuture(null);
-            IOException failure = new IOException("a snapshot was installed before the entries were synced");
-            pendingReplies.forEach(pending -> pending.completeExceptionally(failure));
-            if (getDivision(request.getServerRequest()).getStateMachine() instanceof Acknowledgements.Owner owner) {
-                owner.getAcknowledgements().recordDroppedWrites();
-            }
+        boolean isDrained = previousReply
+                .handle((value, failure) -> true)
+                .completeOnTimeout(false, DRAIN_TIMEOUT_S, TimeUnit.SECONDS)
+                .join();
+        if (!isDrained) {
+            throw new IOException("the entries before the snapshot were not synced within " + DRAIN_TIMEOUT_S + " s");
         }
-        return reply;
+        return server.installSnapshot(request);
     }
 
     private RaftServer.Division getDivision(RaftRpcRequestProto request) throws IOException {

@@ -250,11 +250,7 @@ public final class Replica implements Closeable {
         }
         // A follower restarts only if it could rejoin at once.
         boolean canRejoin = peers.size() == monitors.size() && peers.stream().anyMatch(NodeState::getLeader);
-        Acknowledgements acknowledgements = stateMachine.getAcknowledgements();
-        if (canRejoin && acknowledgements.hasDroppedWrites()) {
-            throw new IOException("a snapshot from the leader has replaced queued writes");
-        }
-        long acknowledgedIndex = acknowledgements.limitIndex(commitIndex);
+        long acknowledgedIndex = stateMachine.getAcknowledgements().limitIndex(commitIndex);
         boolean isBehind =
                 peers.stream().anyMatch(peer -> peer.getLeader() && peer.getCommitIndex() > acknowledgedIndex);
         if (followerStall.isStalled(acknowledgedIndex, canRejoin && isBehind)) {

@@ -7,12 +7,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
@@ -103,23 +106,26 @@ class AppendBarrierTest {
     }
 
     @Test
-    void appendsAreAcknowledgedAfterASnapshotHasDroppedAQueuedWrite() throws IOException {
+    void aSnapshotWaitsForTheQueuedWrites() throws IOException {
         var syncing = server.appendEntriesAsync(createAppend());
         assertThat(syncStart).succeedsWithin(TIMEOUT);
         var queued = server.appendEntriesAsync(createAppendAt(1));
         assertThat(acknowledgements.limitIndex(SNAPSHOT_INDEX)).isEqualTo(-1);
-        assertThat(acknowledgements.hasDroppedWrites()).isFalse();
+        var installation = new FutureTask<>(() -> server.installSnapshot(createSnapshot()));
 
-        server.installSnapshot(createSnapshot());
+        new Thread(installation).start();
+        assertThat(installation).failsWithin(Duration.ofMillis(200));
         sync.complete(null);
 
+        assertThat(installation)
+                .succeedsWithin(TIMEOUT)
+                .returns(InstallSnapshotResult.SUCCESS, InstallSnapshotReplyProto::getResult);
         assertThat(server.appendEntriesAsync(createAppendAt(SNAPSHOT_INDEX + 1)))
                 .succeedsWithin(TIMEOUT)
                 .returns(SNAPSHOT_INDEX + 1, AppendEntriesReplyProto::getMatchIndex);
-        assertThat(syncing).isCompletedExceptionally();
-        assertThat(queued).isCompletedExceptionally();
+        assertThat(syncing).succeedsWithin(TIMEOUT);
+        assertThat(queued).succeedsWithin(TIMEOUT).returns(1L, AppendEntriesReplyProto::getMatchIndex);
         assertThat(acknowledgements.limitIndex(SNAPSHOT_INDEX + 1)).isEqualTo(SNAPSHOT_INDEX + 1);
-        assertThat(acknowledgements.hasDroppedWrites()).isTrue();
     }
 
     private InstallSnapshotRequestProto createSnapshot() {
