@@ -3,9 +3,9 @@ package org.ldfi.cli.cluster;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +15,12 @@ import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.PidFile;
 import org.ldfi.cluster.launch.JvmSizing;
 import org.ldfi.cluster.node.DataDirectoryRecord;
+import org.ldfi.cluster.store.ShutdownDeadline;
 import picocli.CommandLine.Option;
 
 /** A command that runs one node in the foreground. SIGTERM and SIGINT shut it down cleanly. */
 abstract class NodeCommand extends DirectoryCommand {
-    private static final long SHUTDOWN_TIMEOUT_S = 8;
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(8);
 
     @Option(names = "--name", required = true, paramLabel = "NAME", description = "The node's name.")
     private String name;
@@ -53,14 +54,11 @@ abstract class NodeCommand extends DirectoryCommand {
         CountDownLatch stop = new CountDownLatch(1);
         CountDownLatch stopped = new CountDownLatch(1);
         try (Closeable unused = new PidFile(directory, name).acquireLock()) {
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAndAwait(stop, stopped)));
-            runNode(
-                    directory,
-                    name,
-                    dataDirectory == null
-                            ? new DataDirectoryRecord(directory, name).findDataDirectory()
-                            : dataDirectory,
-                    stop);
+            Path nodeDirectory = dataDirectory == null
+                    ? new DataDirectoryRecord(directory, name).findDataDirectory()
+                    : dataDirectory;
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAndAwait(stop, stopped, nodeDirectory)));
+            runNode(directory, name, nodeDirectory, stop);
         } finally {
             stopped.countDown();
         }
@@ -87,10 +85,11 @@ abstract class NodeCommand extends DirectoryCommand {
         Logger.getLogger("").setLevel(Level.WARNING);
     }
 
-    private static void stopAndAwait(CountDownLatch stop, CountDownLatch stopped) {
+    private static void stopAndAwait(CountDownLatch stop, CountDownLatch stopped, Path nodeDirectory) {
         stop.countDown();
         try {
-            stopped.await(SHUTDOWN_TIMEOUT_S, TimeUnit.SECONDS);
+            new ShutdownDeadline(List.of(nodeDirectory), SHUTDOWN_TIMEOUT, System::nanoTime)
+                    .waitUntil(() -> stopped.getCount() == 0);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

@@ -8,9 +8,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.MetadataProto;
@@ -160,6 +163,46 @@ class LogStoreTest {
 
         assertThat(store.inspectLog().lastEntry()).isEqualTo(LogPositions.of(3, 15));
         assertThat(segment).doesNotExist();
+    }
+
+    @Test
+    void aSegmentThatIsClosedDuringAVerificationIsNoDamage() throws Exception {
+        Path closedSegment = findFile("log_11-15");
+        Path openSegment = closedSegment.resolveSibling("log_inprogress_11");
+        try (CommitMark mark = store.openCommitMark()) {
+            mark.advanceMark(3, 15);
+        }
+        for (int trial = 0; trial < 500; trial++) {
+            Files.move(closedSegment, openSegment);
+            FutureTask<Path> closing = new FutureTask<>(() -> Files.move(openSegment, closedSegment));
+            new Thread(closing).start();
+            while (!closing.isDone()) {
+                store.verifyLog();
+            }
+            closing.get();
+        }
+
+        Files.delete(closedSegment);
+        assertThatThrownBy(store::verifyLog).hasMessageContaining("lacks acknowledged entries");
+    }
+
+    @Test
+    void aShutdownWaitsWhileASnapshotGrowsOrMayBeSyncing() throws IOException {
+        AtomicLong timeNanos = new AtomicLong();
+        ShutdownDeadline deadline = new ShutdownDeadline(
+                List.of(directory, directory.resolve("worker")), Duration.ofSeconds(10), timeNanos::get);
+
+        LogStore.locateRaftFiles(directory).getSnapshots().write(LogPositions.of(3, 15), output -> {
+            for (int step = 0; step < 10; step++) {
+                timeNanos.addAndGet(Duration.ofSeconds(9).toNanos());
+                output.write(new byte[2_000_000]);
+                assertThat(deadline.isExpired()).isFalse();
+            }
+            timeNanos.addAndGet(Duration.ofSeconds(11).toNanos());
+            assertThat(deadline.isExpired()).isFalse();
+            timeNanos.addAndGet(Duration.ofSeconds(2).toNanos());
+            assertThat(deadline.isExpired()).isTrue();
+        });
     }
 
     static byte[] flipBit(byte[] content, int bitIndex) {

@@ -12,11 +12,11 @@ import org.ldfi.cluster.config.CoordinatorAddress;
 import org.ldfi.cluster.config.PidFile;
 import org.ldfi.cluster.node.DataDirectoryRecord;
 import org.ldfi.cluster.store.LogStore;
+import org.ldfi.cluster.store.ShutdownDeadline;
 
 /** Stops the nodes that run on this machine from a cluster directory. */
 public final class Shutdown {
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(10);
-    private static final long POLL_INTERVAL_MS = 20;
 
     private Shutdown() {}
 
@@ -38,8 +38,7 @@ public final class Shutdown {
         List<ExpectedSnapshot> snapshots = new ArrayList<>();
         for (NodeProcess node : NodeProcess.listAll(directory)) {
             if (coordinatorNames.contains(node.name()) && isActive(node, config.getCoordinator(node.name()))) {
-                Path dataDirectory = node.findDataDirectory()
-                        .orElse(new DataDirectoryRecord(directory, node.name()).findDataDirectory());
+                Path dataDirectory = findDataDirectory(directory, node);
                 snapshots.add(
                         new ExpectedSnapshot(node.name(), dataDirectory, LogStore.readCommitIndex(dataDirectory)));
             }
@@ -60,7 +59,7 @@ public final class Shutdown {
     }
 
     /**
-     * Sends SIGTERM to the selected nodes, then SIGKILL to those that have not exited in time. Returns their number.
+     * Sends SIGTERM to the selected nodes, then SIGKILL to those that have not exited by a {@link ShutdownDeadline}. Returns their number.
      *
      * @throws IOException if one of them still runs
      */
@@ -69,13 +68,19 @@ public final class Shutdown {
         List<NodeProcess> nodes = NodeProcess.listAll(directory).stream()
                 .filter(node -> nameFilter.test(node.name()))
                 .toList();
+        ClusterConfig config = directory.readConfig();
+        List<Path> dataDirectories = new ArrayList<>();
         for (NodeProcess node : nodes) {
-            new PidFile(directory, node.name()).markStopping();
+            if (config.listCoordinatorNames().contains(node.name())) {
+                dataDirectories.add(findDataDirectory(directory, node));
+            } else if (config.elastic()) {
+                new PidFile(directory, node.name()).markStopping();
+            }
             node.process().destroy();
         }
-        awaitExits(nodes);
+        awaitExits(nodes, dataDirectories);
         nodes.forEach(node -> node.process().destroyForcibly());
-        awaitExits(nodes);
+        awaitExits(nodes, List.of());
         for (NodeProcess node : nodes) {
             if (node.isRunning()) {
                 throw new IOException(node.name() + " (pid " + node.process().pid() + ") still runs after SIGKILL");
@@ -84,11 +89,12 @@ public final class Shutdown {
         return nodes.size();
     }
 
-    private static void awaitExits(List<NodeProcess> nodes) throws InterruptedException {
-        List<ProcessHandle> processes = nodes.stream().map(NodeProcess::process).toList();
-        long deadlineNanos = System.nanoTime() + TERMINATION_TIMEOUT.toNanos();
-        while (processes.stream().anyMatch(ProcessHandle::isAlive) && System.nanoTime() < deadlineNanos) {
-            Thread.sleep(POLL_INTERVAL_MS);
-        }
+    private static void awaitExits(List<NodeProcess> nodes, List<Path> dataDirectories) throws InterruptedException {
+        new ShutdownDeadline(dataDirectories, TERMINATION_TIMEOUT, System::nanoTime)
+                .waitUntil(() -> nodes.stream().noneMatch(node -> node.process().isAlive()));
+    }
+
+    private static Path findDataDirectory(ClusterDirectory directory, NodeProcess node) throws IOException {
+        return node.findDataDirectory().orElse(new DataDirectoryRecord(directory, node.name()).findDataDirectory());
     }
 }

@@ -24,7 +24,7 @@ final class Scrubber implements AutoCloseable {
     /** The interval is at least this many times as long as a pass, which bounds the share of the disk's time. */
     private static final int MIN_INTERVAL_RATIO = 100;
 
-    /** A pass also fails if Ratis deletes or renames a file during it, so only repeated failures count. */
+    /** A pass may also fail on a file that Ratis is writing, so only repeated failures count. */
     private static final int MAX_FAILURE_COUNT = 3;
 
     private final LogStore store;
@@ -69,7 +69,9 @@ final class Scrubber implements AutoCloseable {
             return;
         }
         try {
-            store.verifyLog();
+            if (!store.verifyLog()) {
+                return;
+            }
             failureCount = 0;
             nextPassNanos =
                     startNanos + Math.max(MIN_INTERVAL_NANOS, MIN_INTERVAL_RATIO * (System.nanoTime() - startNanos));

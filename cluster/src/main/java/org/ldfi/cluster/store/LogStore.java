@@ -13,6 +13,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -185,9 +186,22 @@ public final class LogStore implements Closeable {
         }
     }
 
-    /** Verifies the log without changing it. While Ratis runs, a file that it deletes meanwhile may fail the check. */
-    public void verifyLog() throws IOException {
-        scanLog(false, EarlyVerification.NONE);
+    /**
+     * Verifies the log without changing it.
+     *
+     * @return false if the check shows nothing, because it failed while Ratis created, renamed or deleted a file
+     */
+    public boolean verifyLog() throws IOException {
+        Set<String> namesBefore = findRaftFiles().listLogFileNames();
+        try {
+            scanLog(false, EarlyVerification.NONE);
+            return true;
+        } catch (IOException e) {
+            if (namesBefore.equals(findRaftFiles().listLogFileNames())) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     private Content scanLog(boolean isTrimmed, EarlyVerification verification) throws IOException {

@@ -6,6 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Properties;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.ldfi.files.SyncedFiles;
 
@@ -26,6 +29,14 @@ record RaftFiles(Path root) {
 
     SnapshotFiles getSnapshots() {
         return new SnapshotFiles(root.resolve(RaftStorageDirectory.STATE_MACHINE_DIR_NAME));
+    }
+
+    /** Returns the names of the segments, the snapshots and the files beside them. */
+    Set<String> listLogFileNames() {
+        return Stream.of(getSegmentDirectory(), getSnapshots().directory())
+                .flatMap(directory -> Stream.ofNullable(directory.toFile().list()))
+                .flatMap(Stream::of)
+                .collect(Collectors.toSet());
     }
 
     /** Returns the directory in which Ratis receives a snapshot. */
