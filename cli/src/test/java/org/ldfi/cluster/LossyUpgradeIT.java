@@ -9,6 +9,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -17,6 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.cli.ExitCode;
+import org.ldfi.cluster.config.ClusterConfig;
+import org.ldfi.cluster.proto.VoterSet;
+import org.ldfi.cluster.store.LogStore;
 
 /** Starts the killed coordinators of the releases without end records. */
 class LossyUpgradeIT {
@@ -47,6 +51,41 @@ class LossyUpgradeIT {
             cluster.runClusterCommand("up", "--workers", 1, "--allow-lossy-upgrade")
                     .assertExitCode(ExitCode.OK);
             cluster.runClusterCommand("up").assertExitCode(ExitCode.OK);
+        } finally {
+            cluster.runClusterCommand("down");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLogThatAStandbyOrARestoreHasSupersededIsNotRefused(boolean isReplaced) throws IOException {
+        TestCluster cluster = new TestCluster(directory.resolve("cluster"));
+        try (FileSystem fixture =
+                FileSystems.newFileSystem(Path.of("cli/src/test/resources/org/ldfi/cluster/coordinator-v3.zip"))) {
+            StoredCoordinatorIT.installFixture(cluster, fixture, "killed", 3);
+        }
+        Path oldDirectory = cluster.getDirectory().getDataDirectory("coordinator-0");
+        try {
+            cluster.runClusterCommand("up").assertRefused("an upgrade would lose");
+            if (isReplaced) {
+                ClusterConfig config = cluster.getDirectory().readConfig();
+                try (LogStore store = new LogStore(oldDirectory, config)) {
+                    store.writeHeader(
+                            LogStore.findHeader(oldDirectory, config)
+                                    .orElseThrow()
+                                    .getEpoch(),
+                            VoterSet.newBuilder()
+                                    .setGeneration(1)
+                                    .addAllNames(List.of("standby-0", "coordinator-1", "coordinator-2"))
+                                    .build());
+                }
+                cluster.startNode("coordinator", "coordinator-0");
+                cluster.awaitReport(report ->
+                        report.nodes().stream().anyMatch(node -> node.state().equals("replaced")));
+            } else {
+                cluster.runClusterCommand("restore", RestoreGuardsIT.OLD_BACKUP, "--name", "coordinator-1");
+                cluster.startAll();
+            }
         } finally {
             cluster.runClusterCommand("down");
         }

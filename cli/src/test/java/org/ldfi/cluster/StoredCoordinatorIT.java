@@ -127,7 +127,13 @@ class StoredCoordinatorIT {
     }
 
     static void installFixture(TestCluster cluster, FileSystem fixture, String shutdown) throws IOException {
-        cluster.runClusterCommand("init", "--coordinators", 1, "--workers", 0).assertExitCode(ExitCode.OK);
+        installFixture(cluster, fixture, shutdown, 1);
+    }
+
+    static void installFixture(TestCluster cluster, FileSystem fixture, String shutdown, int coordinatorCount)
+            throws IOException {
+        cluster.runClusterCommand("init", "--coordinators", coordinatorCount, "--workers", 0)
+                .assertExitCode(ExitCode.OK);
         Path configFile = cluster.getRoot().resolve("cluster.json");
         ObjectNode config = parseObject(Files.readString(configFile)).without("checksum");
         config.set(

@@ -40,7 +40,7 @@ public final class CoordinatorCommand extends NodeCommand {
     void runNode(ClusterDirectory directory, String nodeName, Path nodeDirectory, CountDownLatch stop)
             throws IOException, InterruptedException {
         if (!MarkerFile.LOSSY_UPGRADE_ALLOWED.exists(directory)) {
-            upgrade.checkLog(directory, nodeDirectory);
+            upgrade.checkLog(directory, nodeName, nodeDirectory);
         }
         new CoordinatorNode(directory, nodeName, nodeDirectory, bindHost).run(stop);
     }

@@ -34,7 +34,8 @@ final class UpCommand extends DirectoryCommand {
             return createCluster(directory);
         }
         for (CoordinatorAddress node : directory.readConfig().listNodes()) {
-            upgrade.checkLog(directory, new DataDirectoryRecord(directory, node.name()).findDataDirectory());
+            upgrade.checkLog(
+                    directory, node.name(), new DataDirectoryRecord(directory, node.name()).findDataDirectory());
         }
         if (upgrade.isLossAllowed()) {
             MarkerFile.LOSSY_UPGRADE_ALLOWED.create(directory);

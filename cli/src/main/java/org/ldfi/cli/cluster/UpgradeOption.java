@@ -3,7 +3,12 @@ package org.ldfi.cli.cluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
+import org.ldfi.cluster.launch.Backups;
+import org.ldfi.cluster.node.DataDirectoryRecord;
+import org.ldfi.cluster.proto.StoreHeader;
+import org.ldfi.cluster.store.Epochs;
 import org.ldfi.cluster.store.LogStore;
 import org.ldfi.cluster.store.TrialUpgrade;
 import org.ldfi.model.InputException;
@@ -22,13 +27,10 @@ final class UpgradeOption {
         return isLossAllowed;
     }
 
-    void checkLog(ClusterDirectory directory, Path dataDirectory) throws IOException {
-        // The trial reads the whole log, which would delay every restart.
-        boolean isUpgraded = LogStore.findHeader(dataDirectory, directory.readConfig())
-                .filter(header -> header.getEpoch().getSearchVersion() == SearchVersion.CURRENT)
-                .isPresent();
-        List<Long> campaignIds =
-                isLossAllowed || isUpgraded ? List.of() : TrialUpgrade.findAffectedCampaigns(dataDirectory);
+    void checkLog(ClusterDirectory directory, String name, Path dataDirectory) throws IOException {
+        List<Long> campaignIds = isLossAllowed || !needsUpgrade(directory, name, dataDirectory)
+                ? List.of()
+                : TrialUpgrade.findAffectedCampaigns(dataDirectory);
         if (!campaignIds.isEmpty()) {
             throw new InputException(
                     ("%1$s: an upgrade would lose findings or failing sets of the campaigns %2$s, which a"
@@ -37,5 +39,27 @@ final class UpgradeOption {
                                     + " upgrade. To accept the loss instead, add --allow-lossy-upgrade")
                             .formatted(dataDirectory, campaignIds, directory.root()));
         }
+    }
+
+    /** A log that a standby, a restore or a recovery has superseded is never applied. The trial would delay every restart. */
+    private static boolean needsUpgrade(ClusterDirectory directory, String name, Path dataDirectory)
+            throws IOException {
+        ClusterConfig config = directory.readConfig();
+        // A header of release 0.1.0 is not found.
+        StoreHeader header = LogStore.findHeader(dataDirectory, config).orElse(StoreHeader.getDefaultInstance());
+        if (header.getEpoch().getSearchVersion() == SearchVersion.CURRENT) {
+            return false;
+        }
+        for (String otherName : config.listCoordinatorNames()) {
+            if (LogStore.findHeader(new DataDirectoryRecord(directory, otherName).findDataDirectory(), config)
+                    .map(StoreHeader::getEpoch)
+                    .filter(epoch -> !epoch.getRejected() && Epochs.isSuccessor(epoch, header.getEpoch()))
+                    .isPresent()) {
+                return false;
+            }
+        }
+        return Backups.readLocalVoters(directory)
+                .selectLater(header.getVoters())
+                .contains(name);
     }
 }
