@@ -162,6 +162,11 @@ final class Scheduler {
                         .setIsDeparture(request.getIsDeparture() && term.options.isElastic()));
         return proposer.proposeCommand(command).thenApply(outcome -> {
             suspendWorker(session -> session.identity.equals(worker));
+            Session departed = sessions.findSession(worker);
+            if (departed != null && request.getIsDeparture()) {
+                // A signal has stopped the worker, and not its solver job.
+                departed.abandonedJobs = List.of();
+            }
             return LeaveReply.getDefaultInstance();
         });
     }

@@ -120,6 +120,9 @@ final class VerdictGate {
         if (barrier != null && nowMs >= barrier.expiresAtMs) {
             failBarrier();
         }
+        // The failure says nothing about a later conclusion.
+        hasLastBarrierFailed = hasLastBarrierFailed
+                && term.state.getRunningCampaigns().stream().anyMatch(campaign -> campaign.getUnpublishedSize() >= 0);
         List<Campaign> concluded = new ArrayList<>();
         for (Campaign campaign : term.state.getRunningCampaigns()) {
             if (proposingCampaignIds.contains(campaign.getId())

@@ -201,6 +201,33 @@ class SchedulingTest {
     }
 
     @Test
+    void workersThatLeaveDuringOneSolverJobDoNotEndTheCampaign() {
+        AtomicLong jobId = new AtomicLong(-1);
+        List<SimulatedWorker> departed = new ArrayList<>();
+        for (SimulatedWorker worker : cluster.workers) {
+            worker.pollListener = reply -> reply.getCampaignsList().stream()
+                    .flatMap(update -> update.getLeasesList().stream())
+                    .map(Lease::getTask)
+                    .filter(task -> task.hasJob()
+                            && departed.size() < 10
+                            && (jobId.compareAndSet(-1, task.getId()) || jobId.get() == task.getId()))
+                    .forEach(task -> {
+                        departed.add(worker);
+                        worker.taskTimeMs = () -> 1_000_000;
+                        cluster.simulator.schedule(100, worker::shutdown);
+                    });
+            worker.taskTimeMs = () -> departed.size() < 10 ? 1 : 20_000;
+        }
+
+        CampaignSummary summary = cluster.awaitEnd(
+                cluster.submit(cluster.defineCampaign("long", Meshes.EXAMPLE, 1, SearchOptions.Mode.GUARDED)),
+                1_000_000);
+
+        assertThat(departed).hasSize(10);
+        assertThat(summary.getVerdict()).isEqualTo(Verdict.VERDICT_BUGS_FOUND);
+    }
+
+    @Test
     void solverJobsOfLaterRoundsGoToTheWorkersThatRanEarlierOnes() {
         List<String> jobHosts = new ArrayList<>();
         for (SimulatedWorker worker : cluster.workers) {

@@ -105,6 +105,26 @@ class VerdictGatingTest {
     }
 
     @Test
+    void theFailedBarrierOfAnEndedCampaignDoesNotCostALaterOneItsCompleteSize() {
+        cluster.consensus.reportsBlockers = false;
+        cluster.network.cutLink(cluster.getFollower().host, cluster.getLeader().host);
+        assertThat(cluster.awaitEnd(cluster.submit(definition.setMaxDurationMs(5_000)), 10_000)
+                        .getStopMessage())
+                .contains("answered the barrier");
+        cluster.simulator.runFor(5_000);
+        cluster.network.healLinks();
+        cluster.simulator.runFor(5_000);
+        CampaignDefinition.Builder later = cluster.defineCampaign(
+                        "later", Meshes.EXAMPLE, 1, SearchOptions.Mode.WHOLE_RUN)
+                .setMaxExperiments(Meshes.EXAMPLE.requests().size());
+
+        CampaignSummary summary = cluster.awaitEnd(cluster.submit(later), 10_000);
+
+        assertThat(summary.hasCompleteUpTo()).isTrue();
+        assertThat(summary.getStopMessage()).isEmpty();
+    }
+
+    @Test
     void aSilentWorkerIsNotEvictedEarlyWhileNoVerdictWaits() {
         changeMembership(MembershipRequest.newBuilder().setSetMinWorkers(2));
         cluster.workers.get(0).getProcess().pause(1_000_000);
