@@ -90,7 +90,18 @@ public final class CampaignClient {
     }
 
     SubmitReply submitRequest(SubmitRequest request) {
-        return callWithRetries(() -> service.submitCampaign(request));
+        CompletableFuture<Boolean> deadline = startTimer(callLimitMs.getAsLong());
+        try {
+            do {
+                SubmitReply reply = callWithRetries(() -> service.submitCampaign(request));
+                if (!reply.getIsReplaying()) {
+                    return reply;
+                }
+            } while (!deadline.isDone());
+            throw new UnavailableException("the leader is still replaying the campaign's results for its resume");
+        } finally {
+            deadline.cancel(false);
+        }
     }
 
     public CampaignStatus getStatus(long campaignId) {

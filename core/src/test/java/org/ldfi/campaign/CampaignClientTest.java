@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.ldfi.campaign.proto.CampaignDefinition;
@@ -13,6 +14,23 @@ import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.SubmitReply;
 
 class CampaignClientTest {
+    @Test
+    void aResumeIsRepeatedWhileTheLeaderReplays() {
+        AtomicInteger callCount = new AtomicInteger();
+        ClientService service = (ClientService) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ClientService.class},
+                (proxy, method, arguments) -> CompletableFuture.completedFuture(
+                        callCount.incrementAndGet() < 4
+                                ? SubmitReply.newBuilder().setIsReplaying(true).build()
+                                : SubmitReply.newBuilder().setCampaignId(7).build()));
+
+        assertThat(new CampaignClient(service, Duration.ofSeconds(60))
+                        .submitOrResume(CampaignDefinition.getDefaultInstance())
+                        .getCampaignId())
+                .isEqualTo(7);
+    }
+
     @Test
     @Timeout(30)
     void anExportStopsWaitingForASearchThatDoesNotEnd() {

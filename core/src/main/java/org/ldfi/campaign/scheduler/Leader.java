@@ -50,6 +50,9 @@ final class Leader {
     /** While campaigns run, the cluster time is logged at least this often, so that their duration survives a crash. */
     private static final long TIME_ENTRY_INTERVAL_MS = 1_000;
 
+    /** A request to resume is answered after this much replay, so that its client can tell progress from an outage. */
+    private static final long MAX_REPLAY_TIME_MS = 5_000;
+
     private static final long START_RETRY_DELAY_MS = 100;
     private static final long MAX_STATUS_WAIT_MS = 60_000;
 
@@ -129,13 +132,13 @@ final class Leader {
             CompletableFuture<SubmitReply> reply = new CompletableFuture<>();
             term.executeAfter(
                     CompletableFuture.runAsync(() -> Submissions.validateRequest(request), validationExecutor),
-                    failure -> proposeAfter(failure, submission.build(), reply));
+                    failure -> proposeAfter(failure, submission.build(), term.getTimeMs() + MAX_REPLAY_TIME_MS, reply));
             return reply;
         });
     }
 
     /** Before a campaign is resumed, its history is replayed in entries of their own, so that none takes long. */
-    private void proposeSubmission(Submission submission, CompletableFuture<SubmitReply> reply) {
+    private void proposeSubmission(Submission submission, long deadlineMs, CompletableFuture<SubmitReply> reply) {
         Optional<Campaign> unreplayed = term.state.findCampaignToReplay(submission.getRequest());
         if (unreplayed.isEmpty()) {
             Futures.forwardOutcome(
@@ -144,16 +147,20 @@ final class Leader {
                     reply);
             return;
         }
+        if (term.getTimeMs() >= deadlineMs) {
+            reply.complete(SubmitReply.newBuilder().setIsReplaying(true).build());
+            return;
+        }
         term.executeAfter(
                 proposer.proposeCommand(Command.newBuilder()
                         .setReplayCampaignId(unreplayed.get().getId())),
-                failure -> proposeAfter(failure, submission, reply));
+                failure -> proposeAfter(failure, submission, deadlineMs, reply));
     }
 
     private void proposeAfter(
-            @Nullable Throwable failure, Submission submission, CompletableFuture<SubmitReply> reply) {
+            @Nullable Throwable failure, Submission submission, long deadlineMs, CompletableFuture<SubmitReply> reply) {
         if (failure == null) {
-            proposeSubmission(submission, reply);
+            proposeSubmission(submission, deadlineMs, reply);
         } else {
             reply.completeExceptionally(failure);
         }
