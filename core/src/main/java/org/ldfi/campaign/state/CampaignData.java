@@ -178,6 +178,14 @@ final class CampaignData {
                 .map(result -> SolverCodec.decodeJudgement(result.getRan().getJudgement()));
     }
 
+    /** Streams the answer of each solver job in the history. */
+    Stream<ByteString> streamAnswers() {
+        return streamHistory()
+                .filter(item -> item.getResult().hasAnswer())
+                .map(item -> ((TaskResult.Solved) ResultPayloads.decodeResult(item.getResult(), item.getIsCompressed()))
+                        .answer());
+    }
+
     /** Returns whether the history holds the profile of a target with structured evidence. */
     boolean hasStructuredEvidence() {
         return streamRuns()

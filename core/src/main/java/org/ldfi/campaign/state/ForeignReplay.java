@@ -26,6 +26,8 @@ record ForeignReplay(
     Disposition inheritResult(TaskReport report, Step step) {
         TaskResultMessage result = report.getResult();
         if (!result.hasRan()) {
+            // A plan of the inferred search holds the causes of its findings.
+            data.addResult(result, report.getIsCompressed());
             TaskReports.addToTotals(report, record);
             return Disposition.DISPOSITION_DISCARDED;
         }
@@ -98,6 +100,9 @@ record ForeignReplay(
     /** Keeps the findings of a campaign whose search is about to start again. */
     void inheritFindings() {
         InheritedFindings.addFindings(record, deriveResult().getFindings());
+        if (hasUnknownResult()) {
+            record.setMayLackInheritedFindings(true);
+        }
     }
 
     /** Adds the findings to the status and the export of a campaign that is ending. */
@@ -120,7 +125,7 @@ record ForeignReplay(
         data.archiveWithoutLineage(search, result.getFailingSets(), result.listDeltas(), record.getProgressList());
     }
 
-    /** A failed attempt does not name its experiment, and the inferred search takes its causes from a model that is not logged. */
+    /** Before format 7 a failed attempt does not name its experiment, and the plans of the inferred search may have had another meaning. */
     private boolean canRestoreFindings() {
         boolean mayBeInferred = !record.getHasTracedCauses()
                 && search.streamExperiments(0).anyMatch(run -> run.experiment().isProbe())

@@ -29,6 +29,12 @@ final class InheritedFindings {
 
     /** Adds the inherited findings to a {@code status} that has those of a search which is complete up to {@code completeSize}. */
     static void fillStatus(CampaignStatus.Builder status, CampaignRecord.Builder record, int completeSize) {
+        if (record.getMayLackInheritedFindings()
+                && completeSize < status.getSummary().getMaxFaults()) {
+            status.addNotices(
+                    "another version of ldfi saw the target give no answer, and did not log under which faults;"
+                            + " such a finding is missing until the new search has found it again");
+        }
         if (record.getInheritedFindingsCount() == 0) {
             return;
         }

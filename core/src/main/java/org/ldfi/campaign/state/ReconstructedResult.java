@@ -29,6 +29,7 @@ import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.diagram.DiagramBuilder;
 import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.diagram.SetLabel;
+import org.ldfi.solver.inferred.ModelCauses;
 
 /**
  * What the runs of another search version show without its solver. A search repeats a failed run to confirm a finding, so
@@ -46,6 +47,7 @@ final class ReconstructedResult {
     private final List<CountedExperiment> failures;
     private final List<Finding> findings;
     private final Search search;
+    private final ModelCauses modelCauses;
     private final RequestGroups requestGroups;
     private final boolean hasRunEverySet;
     private final boolean isComplete;
@@ -63,6 +65,10 @@ final class ReconstructedResult {
     /** The history of {@code data} holds the results after the first {@code inheritedCount} experiments of {@code search}. */
     ReconstructedResult(Search search, CampaignData data, int inheritedCount, CampaignSummaryOrBuilder summary) {
         this.search = search;
+        this.modelCauses = new ModelCauses(search.getOptions().requests());
+        if (!data.hasStructuredEvidence()) {
+            data.streamAnswers().forEachOrdered(modelCauses::addAnswer);
+        }
         this.requestGroups = new RequestGroups(search.getOptions());
         List<Request> requests = search.getOptions().requests();
         for (int index = 0; index < requests.size(); index++) {
@@ -223,8 +229,10 @@ final class ReconstructedResult {
         return Objects.requireNonNull(requestIndexes.get(run.experiment().request()));
     }
 
-    private static Cause getFindingCause(CountedExperiment run) {
-        return ExitCauses.addFaults(getCause(run.judgement()), run.experiment().faults());
+    private Cause getFindingCause(CountedExperiment run) {
+        return modelCauses.refineCause(
+                run.experiment(),
+                ExitCauses.addFaults(getCause(run.judgement()), run.experiment().faults()));
     }
 
     private static Cause getCause(Judgement failure) {

@@ -12,7 +12,9 @@ import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.WorkerIdentity;
 import org.ldfi.campaign.proto.WorkerState;
 import org.ldfi.campaign.transfer.ResultPayloads;
+import org.ldfi.model.Experiment;
 import org.ldfi.solver.Search;
+import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.Task;
 import org.ldfi.solver.proto.OutcomeCode;
 import org.ldfi.solver.proto.TaskResultMessage;
@@ -144,14 +146,20 @@ final class ReportHandler {
         AttemptFailure failure = report.getFailure();
         long taskId = report.getTaskId();
         if (campaign.isRunning() && !step.hasCurrentSearch()) {
-            campaign.getForeignReplay().inheritFailure(report);
+            if (!step.hasFullReports() || report.getRun().isEmpty()) {
+                campaign.getForeignReplay().inheritFailure(report);
+            } else if (taskId >= 0 && taskId < Integer.MAX_VALUE && !countedTaskIds.get((int) taskId)) {
+                Experiment experiment = SolverCodec.decodeExperiment(
+                        TaskReports.parseRun(report).getExperiment());
+                applyTargetFailure(report, experiment, worker, membership, step);
+            }
             return;
         }
         Task task = !campaign.isRunning() ? null : campaign.getSearch().findOpenTask(taskId);
         if (task != null && failure.getKind() == FailureKind.FAILURE_KIND_LIMIT_EXCEEDED) {
             campaign.endCampaign(StopReason.STOP_REASON_LIMIT_EXCEEDED, failure.getMessage(), step);
         } else if (task instanceof Task.Run run && failure.getKind() == FailureKind.FAILURE_KIND_TARGET) {
-            applyTargetFailure(report, run, worker, membership, step);
+            applyTargetFailure(report, run.experiment(), worker, membership, step);
         } else if (task != null && failedAttempts.addAndCheckExhausted(taskId, failure, membership.getMemberCount())) {
             campaign.endCampaign(StopReason.STOP_REASON_INTERNAL_ERROR, failedAttempts.describeFailures(task), step);
         }
@@ -159,9 +167,9 @@ final class ReportHandler {
 
     /** A target that gives no answer may be one machine's broken copy, so only attempts that confirm the first one count. */
     private void applyTargetFailure(
-            TaskReport report, Task.Run run, WorkerIdentity worker, Membership membership, Step step) {
+            TaskReport report, Experiment experiment, WorkerIdentity worker, Membership membership, Step step) {
         WorkerIdentity witness = campaign.needsTargetChecks()
-                ? campaign.findWitness(run.id(), FailureWitnesses.computeKey(run.experiment()))
+                ? campaign.findWitness(report.getTaskId(), FailureWitnesses.computeKey(experiment))
                 : null;
         if (witness != null && !witnesses.mayConfirm(worker, witness, membership, step.timeMs())) {
             return;
@@ -169,9 +177,9 @@ final class ReportHandler {
         int memberCount = witness == null
                 ? membership.getMemberCount()
                 : witnesses.countConfirmingMembers(witness, membership, step.timeMs());
-        if (failedAttempts.addAndCheckExhausted(run.id(), report.getFailure(), memberCount)) {
+        if (failedAttempts.addAndCheckExhausted(report.getTaskId(), report.getFailure(), memberCount)) {
             if (witness != null) {
-                witnesses.recordConfirmation(FailureWitnesses.computeKey(run.experiment()), worker, witness);
+                witnesses.recordConfirmation(FailureWitnesses.computeKey(experiment), worker, witness);
             }
             applyResult(TaskReports.toMissingEvidence(report), step);
         }

@@ -6,15 +6,15 @@ import org.ldfi.solver.SearchVersion;
 record Step(long index, long timeMs, long searchVersion, int formatVersion) {
     private static final int FIRST_FORMAT_WITH_END_RECORDS = 4;
     private static final int FIRST_FORMAT_WITH_GROUPS = 7;
-    private static final int FIRST_FORMAT_WITH_RESUME_COUNTS = 7;
+    private static final int FIRST_FORMAT_WITH_FULL_REPORTS = 7;
 
     boolean hasCurrentSearch() {
         return searchVersion == SearchVersion.CURRENT;
     }
 
-    /** Returns whether the reports of the proposer's workers have a {@code resume_count}. */
-    boolean hasResumeCounts() {
-        return formatVersion >= FIRST_FORMAT_WITH_RESUME_COUNTS;
+    /** Returns whether reports have a {@code resume_count}, and name their experiment even if the target gave no answer. */
+    boolean hasFullReports() {
+        return formatVersion >= FIRST_FORMAT_WITH_FULL_REPORTS;
     }
 
     /** Returns whether the proposer logs a campaign's final state before it acknowledges the end. */

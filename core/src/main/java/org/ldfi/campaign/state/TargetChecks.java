@@ -111,7 +111,7 @@ public final class TargetChecks {
     /** Forgets the checks before a campaign continues, because the machines may have changed since. */
     void resetChecks(Step step) {
         checksByWorkerId.clear();
-        if (step.hasResumeCounts()) {
+        if (step.hasFullReports()) {
             record.setResumeCount(record.getResumeCount() + 1);
         }
     }

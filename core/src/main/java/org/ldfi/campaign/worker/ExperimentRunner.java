@@ -162,7 +162,8 @@ final class ExperimentRunner {
                                 elapsedMs,
                                 ExperimentPrice.computePriceMs(definition.getExperimentDelayMs(), run.answer())));
         TaskReport.Builder report = result == null
-                ? Reports.ofFailure(FailureKind.FAILURE_KIND_TARGET, run.failure(), run.isFreshTarget())
+                ? describeRun(
+                        task, Reports.ofFailure(FailureKind.FAILURE_KIND_TARGET, run.failure(), run.isFreshTarget()))
                 : toReport(task, result);
         report.putAllBuildChecksums(run.buildChecksums())
                 .setNeedsVerification(run.acquired().factory().needsVerification())
@@ -294,12 +295,18 @@ final class ExperimentRunner {
 
     private TaskReport.Builder toReport(Task.Run task, TaskResult.Ran result) {
         boolean isControl = task.id() == TargetChecks.CONTROL_TASK_ID;
-        return ResultPayloads.encodeReport(
+        return describeRun(
+                task,
+                ResultPayloads.encodeReport(
                         isControl
                                 ? new TaskResult.Ran(
                                         task.id(), result.judgement(), ByteString.EMPTY, result.elapsedMs())
-                                : result)
-                .setRun(SolverCodec.encodeRun(task).toByteString())
+                                : result));
+    }
+
+    /** Another search version has other task ids, so it needs the experiment itself. */
+    private TaskReport.Builder describeRun(Task.Run task, TaskReport.Builder report) {
+        return report.setRun(SolverCodec.encodeRun(task).toByteString())
                 .setSubmissionKeyHash(definition.getSubmissionKey().hashCode());
     }
 }

@@ -152,6 +152,14 @@ final class WorkerDiscoveries implements CampaignContext {
     }
 
     private synchronized void reportDiscovery(Discovery.Builder discovery) {
+        String chosenVersion = definition.getTarget().getVersion();
+        if (targetVersion != null
+                && !chosenVersion.isEmpty()
+                && !chosenVersion.equals(targetVersion)
+                && !discovery.getNeedsOneMachine()) {
+            // It would never be logged, and so be repeated in every report.
+            return;
+        }
         PendingKey pending = new PendingKey(DiscoveryKey.of(discovery), targetVersion);
         if (!loggedKeys.contains(pending.key()) && !pendingByKey.containsKey(pending)) {
             pendingByKey.put(

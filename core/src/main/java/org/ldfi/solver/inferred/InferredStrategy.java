@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,8 +53,7 @@ public final class InferredStrategy implements Strategy {
     private final List<Long> seeds;
     private final SortedMap<Integer, ByteString> observations = new TreeMap<>();
     private final Map<Long, FailingSets> finalSetsBySeed = new LinkedHashMap<>();
-    /** The cause that the model gives each reported set, for the first request that it is reported for. */
-    private final Map<Experiment, Cause> modelCauses = new HashMap<>();
+    private final ModelCauses modelCauses;
 
     private boolean hasEarlySets;
     private List<IntList> requestClasses;
@@ -71,6 +69,7 @@ public final class InferredStrategy implements Strategy {
 
     public InferredStrategy(SearchOptions options, TargetProfile profile, StrategyContext context) {
         this.options = options;
+        this.modelCauses = new ModelCauses(options.requests());
         this.profile = profile;
         this.context = context;
 
@@ -179,6 +178,7 @@ public final class InferredStrategy implements Strategy {
     }
 
     private void reportSets(long seed, FailingSets sets) {
+        modelCauses.addSets(seed, sets);
         List<BitSet> scopes =
                 sets.getScopesList().stream().map(SolverCodec::decodeBitSet).toList();
         List<Cause> causes =
@@ -187,7 +187,6 @@ public final class InferredStrategy implements Strategy {
             BitSet requests = scopes.get(entry.getScope());
             FaultSet faults = FaultSet.parse(entry.getFaultIdsList());
             Cause cause = causes.get(entry.getCause());
-            modelCauses.put(new Experiment(seed, options.requests().get(requests.nextSetBit(0)), faults), cause);
             context.reportFailingSet(seed, requests, faults, cause, lastRound);
         }
     }
@@ -239,8 +238,7 @@ public final class InferredStrategy implements Strategy {
 
     @Override
     public Cause refineCause(Experiment experiment, Cause traced) {
-        Cause known = modelCauses.get(experiment);
-        return known == null ? traced : traced.refine(known);
+        return modelCauses.refineCause(experiment, traced);
     }
 
     @Override

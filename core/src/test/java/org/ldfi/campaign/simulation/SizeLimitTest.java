@@ -15,6 +15,7 @@ import org.ldfi.campaign.proto.CancelRequest;
 import org.ldfi.campaign.proto.Command;
 import org.ldfi.campaign.proto.LogEntry;
 import org.ldfi.campaign.proto.StopReason;
+import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.campaign.proto.SubmitRequest;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
@@ -83,15 +84,7 @@ class SizeLimitTest {
     @Test
     void aLongHistoryIsReplayedInSeveralEntriesAlsoAcrossARestart() {
         SimulatedCluster cluster = SimulatedCluster.start(20, CoordinatorOptions.DEFAULT);
-        cluster.checker.comparesWithOracle = false;
-        CampaignDefinition.Builder definition = cluster.defineCampaign(
-                        "long", Meshes.createFanOut(20), 2, SearchOptions.Mode.WHOLE_RUN)
-                .setMaxExperiments(1_000);
-        // Each result then takes 3 KB.
-        cluster.getTarget("long").behaviour = (run, evidence) ->
-                new Evidence(evidence.passed(), evidence.reason(), "v".repeat(3_000), true, true, evidence.spans());
-        long id = cluster.submit(definition);
-        cluster.awaitEnd(id, 100_000);
+        CampaignDefinition.Builder definition = runCampaignWithLongHistory(cluster);
         SimulatedCoordinator follower = cluster.getFollower();
         cluster.simulator.schedule(12, () -> {
             follower.saveSnapshot();
@@ -100,8 +93,40 @@ class SizeLimitTest {
 
         cluster.resume(definition.setMaxExperiments(1_100));
 
-        assertThat(cluster.awaitEnd(id, 100_000).getExperimentCount()).isEqualTo(1_100);
+        assertThat(cluster.awaitEnd(1, 100_000).getExperimentCount()).isEqualTo(1_100);
         assertThat(streamCommands(cluster).filter(Command::hasReplayCampaignId)).hasSizeGreaterThan(1);
+    }
+
+    @Test
+    void aSlowReplayIsAnsweredInSteps() {
+        SimulatedCluster cluster = new SimulatedCluster(new Simulator(1), 1, CoordinatorOptions.DEFAULT);
+        cluster.addWorker(20);
+        CampaignDefinition.Builder definition = runCampaignWithLongHistory(cluster);
+        SubmitRequest request = SubmitRequest.newBuilder()
+                .setDefinition(definition.setMaxExperiments(1_100))
+                .setResume(true)
+                .build();
+        CompletableFuture<SubmitReply> reply = cluster.client.call(coordinator -> coordinator.submitCampaign(request));
+        cluster.simulator.runUntil(() -> streamCommands(cluster).anyMatch(Command::hasReplayCampaignId), 1_000);
+
+        cluster.getLeader().getProcess().pause(6_000);
+        cluster.simulator.runUntil(reply::isDone, 10_000);
+
+        assertThat(reply.join().getIsReplaying()).isTrue();
+        cluster.resume(definition);
+        assertThat(cluster.awaitEnd(1, 100_000).getExperimentCount()).isEqualTo(1_100);
+    }
+
+    private static CampaignDefinition.Builder runCampaignWithLongHistory(SimulatedCluster cluster) {
+        cluster.checker.comparesWithOracle = false;
+        CampaignDefinition.Builder definition = cluster.defineCampaign(
+                        "long", Meshes.createFanOut(20), 2, SearchOptions.Mode.WHOLE_RUN)
+                .setMaxExperiments(1_000);
+        // Each result then takes 3 KB.
+        cluster.getTarget("long").behaviour = (run, evidence) ->
+                new Evidence(evidence.passed(), evidence.reason(), "v".repeat(3_000), true, true, evidence.spans());
+        cluster.awaitEnd(cluster.submit(definition), 100_000);
+        return definition;
     }
 
     private static Stream<Command> streamCommands(SimulatedCluster cluster) {

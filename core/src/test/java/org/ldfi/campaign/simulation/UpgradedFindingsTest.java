@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.campaign.ArchiveStore;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.Meshes;
@@ -21,6 +22,7 @@ import org.ldfi.campaign.proto.Submission;
 import org.ldfi.campaign.proto.SubmitRequest;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
 import org.ldfi.campaign.state.CampaignStateMachine;
+import org.ldfi.mesh.emulator.PlainEmulator;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.RunNotes;
 import org.ldfi.solver.Finding;
@@ -34,18 +36,52 @@ class UpgradedFindingsTest {
     private static final long MAX_DURATION_MS = 10 * TIMEOUT_MS;
 
     private final SimulatedCluster cluster = SimulatedCluster.start(2, CoordinatorOptions.DEFAULT);
+    private int formatVersion = CampaignStateMachine.FORMAT_VERSION;
 
     @ParameterizedTest
     @CsvSource({
         "GUARDED, false, STOP_REASON_CANCELLED",
         "GUARDED, false, STOP_REASON_MAX_DURATION",
         "WHOLE_RUN, false, STOP_REASON_CANCELLED",
+        "INFERRED, false, STOP_REASON_CANCELLED",
         "WHOLE_RUN, true, STOP_REASON_MAX_DURATION"
     })
     void aStopAfterAnUpgradeAtAnyEntryKeepsThePublishedFindings(
             SearchOptions.Mode mode, boolean isRealTime, StopReason reason) {
-        CampaignDefinition.Builder definition = defineCampaign(mode, isRealTime);
-        cluster.awaitEnd(cluster.submit(definition), TIMEOUT_MS);
+        cluster.awaitEnd(cluster.submit(defineCampaign(mode, isRealTime)), TIMEOUT_MS);
+
+        assertEveryUpgradeKeepsFindings(reason);
+    }
+
+    @Test
+    void aFindingOfATargetThatExitsIsKept() {
+        runCampaignWithExit();
+
+        assertEveryUpgradeKeepsFindings(StopReason.STOP_REASON_CANCELLED);
+    }
+
+    /** The failed attempts of earlier formats name only a task of the earlier search. */
+    @Test
+    @ExpectedFailure
+    void aFindingOfATargetThatExitsIsKeptFromALogOfFormat6() {
+        runCampaignWithExit();
+        formatVersion = 6;
+
+        assertEveryUpgradeKeepsFindings(StopReason.STOP_REASON_CANCELLED);
+    }
+
+    private void runCampaignWithExit() {
+        CampaignDefinition.Builder definition =
+                cluster.defineDeployedCampaign("example", Meshes.EXAMPLE, 1, SearchOptions.Mode.WHOLE_RUN);
+        cluster.checker.comparesWithOracle = false;
+        cluster.getTarget("example").behaviour = (run, evidence) ->
+                run.experiment().faults().getIds().contains("crash:ratings.0")
+                        ? Breakage.NO_ANSWER.answer(evidence)
+                        : evidence;
+        cluster.awaitEnd(cluster.submit(definition.setExperimentDelayMs(100)), TIMEOUT_MS);
+    }
+
+    private void assertEveryUpgradeKeepsFindings(StopReason reason) {
         List<String> finalIds = listFindingIds(cluster.checker.getState());
         assertThat(finalIds).hasSizeGreaterThan(1);
 
@@ -113,6 +149,11 @@ class UpgradedFindingsTest {
 
     private CampaignDefinition.Builder defineCampaign(SearchOptions.Mode mode, boolean isRealTime) {
         CampaignDefinition.Builder definition = cluster.defineCampaign("example", Meshes.EXAMPLE, 2, mode);
+        if (mode == SearchOptions.Mode.INFERRED) {
+            cluster.checker.comparesWithOracle = false;
+            cluster.getTarget("example").delegate = new PlainEmulator(Meshes.EXAMPLE, 0);
+            cluster.getTarget("example").probeBehaviour = (host, trace) -> trace;
+        }
         if (isRealTime) {
             cluster.checker.comparesWithOracle = false;
             cluster.getTarget("example").behaviour = (run, evidence) -> new Evidence(
@@ -124,7 +165,10 @@ class UpgradedFindingsTest {
     private CampaignStateMachine replayAsOtherVersion(int entryCount) {
         CampaignStateMachine state = new CampaignStateMachine(ArchiveStore.IN_MEMORY);
         for (int index = 0; index < entryCount; index++) {
-            applyCommittedEntry(state, index, entry -> entry.setSearchVersion(SearchVersion.CURRENT - 1));
+            applyCommittedEntry(
+                    state,
+                    index,
+                    entry -> entry.setSearchVersion(SearchVersion.CURRENT - 1).setFormatVersion(formatVersion));
         }
         return state;
     }

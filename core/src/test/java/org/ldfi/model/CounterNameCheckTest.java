@@ -1,0 +1,35 @@
+package org.ldfi.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CounterNameCheckTest {
+    @Test
+    void theCountersOfOneVersionCloseNoGapOfAnother() {
+        List<String> calls = new ArrayList<>();
+        CounterNameCheck check = new CounterNameCheck();
+        check.joinCampaign((CampaignContext) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {CampaignContext.class}, (proxy, method, arguments) -> {
+                    calls.add(method.getName() + " " + arguments[0]);
+                    return null;
+                }));
+
+        check.addRun(createPass("v1"), List.of("charges"), List.of("charges"));
+        check.addRun(createPass("v2"), List.of("charges"), List.of("chargse"));
+
+        assertThat(calls)
+                .containsExactly(
+                        "setTargetVersion v1",
+                        "closeGap used counter charges",
+                        "setTargetVersion v2",
+                        "openGap unused counter charges");
+    }
+
+    private static Evidence createPass(String version) {
+        return new Evidence(true, null, version, true, true, List.of());
+    }
+}
