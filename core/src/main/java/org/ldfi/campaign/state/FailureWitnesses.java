@@ -78,7 +78,9 @@ public final class FailureWitnesses {
         }
         Stream<WorkerIdentity> lostOnOtherMachines = membership
                 .streamWorkersLostAfter(timeMs - MACHINE_RETURN_TIMEOUT_MS)
-                .filter(lost -> !lost.getMachine().equals(witness.getMachine()));
+                // The workers of an earlier release cannot return, and describe their machines differently.
+                .filter(lost -> lost.getSearchVersion() == witness.getSearchVersion()
+                        && !lost.getMachine().equals(witness.getMachine()));
         return !membership.hasUnknownWorkers()
                 && Stream.concat(membership.streamNeededWorkers(), lostOnOtherMachines)
                         .noneMatch(other -> findSeparation(other, witness).compareTo(separation) > 0
