@@ -22,6 +22,7 @@ in a row, or hangs.
 
 - "A later failure ends a check." A failed verification then caused a control run, whose pass reset the failure count, and the campaign never ended.
 - "A confirmation waits 5 minutes for any lost worker." That delayed a cluster on one machine, where the result states the limit anyway. It waits only for another machine.
+- "Any lost worker of another machine may return." After an upgrade, those of the earlier release delayed each confirmation by 5 minutes.
 
 ## Cost
 

@@ -93,6 +93,34 @@ class StandbyIT {
         }
     }
 
+    @Test
+    void aRecoveryContinuesFromAReplacedCoordinatorIfNoVoterHasALog() throws IOException {
+        TestCluster cluster = new TestCluster(directory.resolve("cluster"));
+        cluster.runClusterCommand("init", "--snapshot-threshold", 8192, "--replace-after", "5s")
+                .assertExitCode(0);
+        try (InProcessNodes nodes = new InProcessNodes(cluster.getDirectory())) {
+            List<String> names = cluster.getDirectory().readConfig().listCoordinatorNames();
+            names.forEach(nodes::startNode);
+            List<String> keys = Submissions.submitAll(cluster, "key", 10);
+            String replaced = cluster.awaitLeader();
+            nodes.stopNode(replaced);
+            cluster.awaitReport(report -> !listVoters(report).contains(replaced) && report.term() != null);
+            nodes.startNode(replaced);
+            List<String> voters = listVoters(cluster.awaitReport(report -> hasState(report, replaced, "replaced")));
+            for (String voter : voters) {
+                nodes.stopNode(voter);
+                cluster.wipeDisk(voter);
+            }
+            voters.forEach(nodes::startNode);
+            await().atMost(TIMEOUT)
+                    .until(() -> cluster.runClusterCommand("recover").out().contains("the log of " + replaced));
+
+            cluster.runClusterCommand("recover", "--accept-data-loss").assertExitCode(0);
+
+            assertThat(Submissions.listKeys(cluster)).containsAll(keys);
+        }
+    }
+
     private static void restartWithBitFlip(TestCluster cluster, InProcessNodes nodes, String name, int seed)
             throws IOException {
         nodes.stopNode(name);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.cluster.client.CoordinatorChannels;
 import org.ldfi.cluster.config.ClusterConfig;
@@ -23,6 +24,8 @@ import org.ldfi.model.InputException;
 /**
  * An operator's decision to continue from the most advanced log among {@code members}, although another coordinator
  * may hold, or may have held, acknowledged entries that it lacks.
+ *
+ * @param source the holder of that log; if no member has one, it may be a replaced coordinator
  */
 public record Recovery(Voters voters, List<NodeState> members, NodeState source) {
     private static final long POLL_INTERVAL_MS = 100;
@@ -54,7 +57,15 @@ public record Recovery(Voters voters, List<NodeState> members, NodeState source)
         }
         Optional<NodeState> source = Histories.selectRecoverySource(members, majority);
         if (source.isEmpty()) {
-            if (members.stream().anyMatch(node -> node.getDamaged() || !Epochs.isEmpty(node.getEpoch()))) {
+            // A backup that was restored on a node which does not vote never takes effect.
+            List<NodeState> replacedNodes = selectReadyNodes(config, states).stream()
+                    .filter(node -> node.getPhase() == Phase.PHASE_REPLACED
+                            && !voters.contains(node.getName())
+                            && !node.getEpoch().getPending())
+                    .toList();
+            boolean areDisksEmpty = members.stream().allMatch(node -> Epochs.isEmpty(node.getEpoch()));
+            source = areDisksEmpty ? Histories.selectRecoverySource(replacedNodes, majority) : Optional.empty();
+            if (source.isEmpty() && (!areDisksEmpty || members.stream().anyMatch(NodeState::getDamaged))) {
                 throw new InputException("no coordinator that answers has a log; use 'ldfi cluster restore'");
             }
             checkAnswers(voters.listNames(), members);
@@ -130,12 +141,16 @@ public record Recovery(Voters voters, List<NodeState> members, NodeState source)
 
     /** Returns the request for a new epoch. */
     public RecoverRequest createRequest() {
-        return RecoverRequest.newBuilder()
-                .setEpoch(Epochs.createSuccessor(
-                        members.stream().map(NodeState::getEpoch).toList()))
-                .setSource(source.getName())
-                .addAllMembers(members)
-                .build();
+        RecoverRequest.Builder request = RecoverRequest.newBuilder()
+                .setEpoch(Epochs.createSuccessor(Stream.concat(members.stream(), Stream.of(source))
+                        .map(NodeState::getEpoch)
+                        .toList()))
+                .addAllMembers(members);
+        return members.contains(source)
+                ? request.setSource(source.getName()).build()
+                : request.setSource(members.get(0).getName())
+                        .setReplacedHolder(source)
+                        .build();
     }
 
     /** Starts the new epoch, and returns when it has a leader. Each round renews the members' leases. */

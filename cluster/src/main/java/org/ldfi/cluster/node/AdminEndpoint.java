@@ -5,27 +5,21 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.cluster.proto.AdminGrpc;
 import org.ldfi.cluster.proto.CopyRequest;
 import org.ldfi.cluster.proto.LogPart;
 import org.ldfi.cluster.proto.RecoverReply;
 import org.ldfi.cluster.proto.RecoverRequest;
-import org.ldfi.cluster.raft.Replica;
 import org.ldfi.cluster.rpc.Rpc;
 import org.ldfi.cluster.thread.Threads;
 
 /** Serves copies of the log, and accepts an operator's recovery. */
 final class AdminEndpoint extends AdminGrpc.AdminImplBase {
-    private final Supplier<Replica> replica;
-    private final Consumer<RecoverRequest> recoveryListener;
+    private final Lifecycle lifecycle;
 
-    /** {@code replica} throws while the coordinator is not active. */
-    AdminEndpoint(Supplier<Replica> replica, Consumer<RecoverRequest> recoveryListener) {
-        this.replica = replica;
-        this.recoveryListener = recoveryListener;
+    AdminEndpoint(Lifecycle lifecycle) {
+        this.lifecycle = lifecycle;
     }
 
     @Override
@@ -41,7 +35,7 @@ final class AdminEndpoint extends AdminGrpc.AdminImplBase {
 
     private void uploadLog(CopyRequest request, ServerCallStreamObserver<LogPart> stream, Semaphore streamEvents) {
         try {
-            replica.get().uploadLog(request, part -> {
+            lifecycle.uploadLog(request, part -> {
                 while (!stream.isReady()) {
                     if (stream.isCancelled()) {
                         throw new UnavailableException("the copy was cancelled");
@@ -60,7 +54,7 @@ final class AdminEndpoint extends AdminGrpc.AdminImplBase {
 
     @Override
     public void recover(RecoverRequest request, StreamObserver<RecoverReply> observer) {
-        recoveryListener.accept(request);
+        lifecycle.requestRecovery(request);
         Rpc.sendReply(observer, CompletableFuture.completedFuture(RecoverReply.getDefaultInstance()));
     }
 }

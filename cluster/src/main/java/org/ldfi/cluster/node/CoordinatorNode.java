@@ -103,7 +103,7 @@ public record CoordinatorNode(
                     .addService(endpoints.createWorkService())
                     .addService(endpoints.createCampaignsService())
                     .addService(lifecycle.getDiscovery())
-                    .addService(new AdminEndpoint(() -> lifecycle.getActive().replica(), lifecycle::requestRecovery))
+                    .addService(new AdminEndpoint(lifecycle))
                     .intercept(new AccessControl(() -> lifecycle
                             .findActive()
                             .map(active -> Epochs.getId(active.admission().epoch()))

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +16,14 @@ import org.ldfi.campaign.NotLeaderException;
 import org.ldfi.campaign.scheduler.Coordinator;
 import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.MarkerFile;
+import org.ldfi.cluster.proto.CopyRequest;
 import org.ldfi.cluster.proto.Epoch;
+import org.ldfi.cluster.proto.LogPart;
 import org.ldfi.cluster.proto.NodeState;
+import org.ldfi.cluster.proto.Phase;
 import org.ldfi.cluster.proto.RecoverRequest;
 import org.ldfi.cluster.raft.Blockers;
+import org.ldfi.cluster.raft.LogUpload;
 import org.ldfi.cluster.raft.Member;
 import org.ldfi.cluster.raft.RecoveryLease;
 import org.ldfi.cluster.raft.Rejoin;
@@ -102,6 +107,15 @@ final class Lifecycle {
                         .orTimeout(CALL_TIMEOUT_MS, TimeUnit.MILLISECONDS)
                         .exceptionally(failure -> null)
                         .join());
+    }
+
+    /** Passes a copy of the log to {@code sink}. A replaced coordinator reads it from its disk, for a recovery. */
+    void uploadLog(CopyRequest request, Consumer<LogPart> sink) throws IOException {
+        if (getState().getPhase() == Phase.PHASE_REPLACED && request.getIncarnation() == 0 && !request.getBackup()) {
+            new LogUpload(sink).sendStoredLog(member.store());
+        } else {
+            getActive().replica().uploadLog(request, sink);
+        }
     }
 
     void requestRecovery(RecoverRequest request) {

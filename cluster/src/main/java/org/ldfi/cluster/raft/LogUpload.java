@@ -15,10 +15,15 @@ import org.ldfi.cluster.proto.CopyRequest;
 import org.ldfi.cluster.proto.LogPart;
 import org.ldfi.cluster.proto.LogPosition;
 import org.ldfi.cluster.store.LogPositions;
+import org.ldfi.cluster.store.LogStore;
 import org.ldfi.cluster.store.SnapshotFiles;
 
-/** Reads a running coordinator's snapshot and entries, and passes them to {@code sink}. */
-record LogUpload(Consumer<LogPart> sink) {
+/** Reads a coordinator's snapshot and entries, and passes them to {@code sink}. */
+public record LogUpload(Consumer<LogPart> sink) {
+    /** Sends the whole log of a coordinator that does not take part in Raft. */
+    public void sendStoredLog(LogStore store) throws IOException {
+        store.readLog(this::sendSnapshot, this::sendEntry);
+    }
 
     /**
      * Sends what the caller of {@code request} lacks. Two logs of one epoch that share an entry are equal up to it (the
@@ -73,10 +78,14 @@ record LogUpload(Consumer<LogPart> sink) {
             if (entry == null || (previous != null && !log.contains(previous))) {
                 throw new UnavailableException("entry " + index + " was compacted or replaced during the copy");
             }
-            sink.accept(LogPart.newBuilder()
-                    .setEntry(UnsafeByteOperations.unsafeWrap(entry.toByteArray()))
-                    .build());
+            sendEntry(entry);
             previous = TermIndex.valueOf(entry);
         }
+    }
+
+    private void sendEntry(LogEntryProto entry) {
+        sink.accept(LogPart.newBuilder()
+                .setEntry(UnsafeByteOperations.unsafeWrap(entry.toByteArray()))
+                .build());
     }
 }

@@ -10,6 +10,7 @@ import org.ldfi.campaign.proto.Blocker;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.Voters;
 import org.ldfi.cluster.proto.Epoch;
+import org.ldfi.cluster.proto.LogPosition;
 import org.ldfi.cluster.proto.NodeState;
 import org.ldfi.cluster.proto.Phase;
 import org.ldfi.cluster.proto.RecoverRequest;
@@ -128,7 +129,14 @@ public final class Rejoin {
             return Optional.empty();
         }
         RejoinRule rule = new RejoinRule(voters.listNames(), voters.listNonVoterNames(), state, peers);
-        return applyDecision(recovery == null ? rule.decideRejoin() : rule.decideRecovery(recovery));
+        RejoinRule.Decision decision = recovery == null ? rule.decideRejoin() : rule.decideRecovery(recovery);
+        if (recovery != null
+                && recovery.hasReplacedHolder()
+                && decision instanceof RejoinRule.StartEpoch start
+                && start.epoch().equals(recovery.getEpoch())) {
+            return startEpochFromCopy(start, recovery.getReplacedHolder());
+        }
+        return applyDecision(decision);
     }
 
     private List<String> listUnreachableVoters(List<NodeState> peers) {
@@ -214,14 +222,29 @@ public final class Rejoin {
         }
     }
 
-    private Optional<Admission> startEpoch(RejoinRule.StartEpoch start) throws IOException {
-        Epoch epoch = start.epoch().toBuilder()
+    private Optional<Admission> startEpochFromCopy(RejoinRule.StartEpoch start, NodeState holder) throws IOException {
+        LogStore.Content content;
+        try {
+            content = environment.copyLog(holder, voters, null);
+        } catch (UnavailableException e) {
+            return waitFor("the copy from " + holder.getName() + " failed: " + e.getMessage(), "wait");
+        }
+        long term = Math.max(start.term(), Math.max(holder.getTerm(), content.term()));
+        return prepareStart(createEpoch(start, content.epoch(), content.lastEntry(), term), term);
+    }
+
+    private Epoch createEpoch(RejoinRule.StartEpoch start, Epoch stored, LogPosition lastEntry, long term) {
+        LOGGER.info("starting epoch {} after {}", start.epoch().getNumber(), LogPositions.describePosition(lastEntry));
+        return start.epoch().toBuilder()
                 .setSearchVersion(state.getSearchVersion())
-                .setStart(state.getLastEntry())
-                .setStartTerm(start.term())
-                .setRestoreId(state.getEpoch().getRestoreId())
+                .setStart(lastEntry)
+                .setStartTerm(term)
+                .setRestoreId(stored.getRestoreId())
                 .build();
-        LOGGER.info("starting epoch {} after {}", epoch.getNumber(), LogPositions.describePosition(epoch.getStart()));
+    }
+
+    private Optional<Admission> startEpoch(RejoinRule.StartEpoch start) throws IOException {
+        Epoch epoch = createEpoch(start, state.getEpoch(), state.getLastEntry(), start.term());
         if (Epochs.isEmpty(state.getEpoch())) {
             environment.createLog(epoch, voters);
         }

@@ -15,8 +15,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.util.function.CheckedBiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.proto.Epoch;
@@ -202,6 +205,19 @@ public final class LogStore implements Closeable {
             }
             return false;
         }
+    }
+
+    /** Passes the latest snapshot, and then each entry after it, to the consumers. Ratis must not run on the log. */
+    public void readLog(
+            CheckedBiConsumer<SnapshotFiles, LogPosition, IOException> snapshotConsumer,
+            Consumer<LogEntryProto> entryConsumer)
+            throws IOException {
+        RaftFiles files = findRaftFiles();
+        LogScanner scanner = new LogScanner(files, EarlyVerification.NONE);
+        SnapshotFiles snapshots = files.getSnapshots();
+        snapshotConsumer.accept(
+                snapshots, snapshots.listPositions().stream().findFirst().orElse(LogPositions.EMPTY));
+        scanner.readEntriesAfterSnapshot(entryConsumer);
     }
 
     private Content scanLog(boolean isTrimmed, EarlyVerification verification) throws IOException {

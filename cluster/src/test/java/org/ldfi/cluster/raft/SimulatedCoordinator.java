@@ -212,7 +212,10 @@ final class SimulatedCoordinator implements RejoinEnvironment {
     @Override
     public LogStore.Content copyLog(NodeState source, Voters voters, LogPosition base) throws IOException {
         SimulatedCoordinator peer = simulation.getNode(source.getName());
-        if (!peer.isActive() || peer.incarnation != source.getIncarnation()) {
+        boolean isServing = source.getPhase() == Phase.PHASE_REPLACED
+                ? peer.isReachable() && peer.getState().getPhase() == Phase.PHASE_REPLACED
+                : peer.isActive() && peer.incarnation == source.getIncarnation();
+        if (!isServing) {
             throw new UnavailableException(peer.name + " has restarted");
         }
         LogPosition last = peer.disk.getLastEntry();
