@@ -30,6 +30,8 @@ final class ClusterConnection implements AutoCloseable {
 
     private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(10);
 
+    private static final String REGISTRATION_LABEL = "registration";
+
     private final Path directory;
     private final RemoteCluster cluster;
     private final CampaignClient client;
@@ -100,7 +102,7 @@ final class ClusterConnection implements AutoCloseable {
      * @param option the option that names the campaign
      */
     void checkResumable(CampaignDefinition definition, String option) {
-        if (Manifests.isPinnedByContent(findSpecification(definition.getTarget()))) {
+        if (Manifests.isPinnedByContent(findSpecification(definition))) {
             return;
         }
         findCampaign(definition.getSubmissionKey()).ifPresent(summary -> {
@@ -124,15 +126,26 @@ final class ClusterConnection implements AutoCloseable {
         return new TargetRegistry(new ClusterDirectory(directory)).findCurrentSpec(name);
     }
 
-    /** Returns the manifest of {@code definition}, with a registered target's specification so that replay works. */
-    CampaignManifest createManifest(CampaignDefinition definition) {
-        return Manifests.createManifest(definition, findSpecification(definition.getTarget()));
+    /** Returns {@code definition} with a label by which an export finds {@code spec} after a later registration. */
+    static CampaignDefinition attachRegistration(CampaignDefinition definition, TargetSpec spec) {
+        return definition.toBuilder()
+                .putLabels(REGISTRATION_LABEL, TargetRegistry.computeRegistrationId(spec))
+                .build();
     }
 
-    private String findSpecification(PinnedTarget target) {
+    /** Returns the manifest of {@code definition}, with a registered target's specification so that replay works. */
+    CampaignManifest createManifest(CampaignDefinition definition) {
+        return Manifests.createManifest(definition, findSpecification(definition));
+    }
+
+    private String findSpecification(CampaignDefinition definition) {
+        PinnedTarget target = definition.getTarget();
         return target.getSpecification().isEmpty()
                 ? new TargetRegistry(new ClusterDirectory(directory))
-                        .findSpec(target.getName(), target.getDigest())
+                        .findSpec(
+                                target.getName(),
+                                target.getDigest(),
+                                definition.getLabelsOrDefault(REGISTRATION_LABEL, ""))
                         .map(TargetSpec::toJson)
                         .orElse("")
                 : target.getSpecification();

@@ -182,9 +182,12 @@ final class SubmissionOptions {
         spec.ifPresent(registered -> target.setDigest(registered.computeDigest()));
         List<Request> requests = spec.map(SubmissionOptions::readListedRequests).orElse(List.of(Request.EMPTY));
 
+        CampaignDefinition definition =
+                createDefinition(createOptions(spec.orElse(null), requests, countSlots(status), baselinePath), target);
         return CampaignPlan.createUndivided(
                 selectKey(spec.orElse(null)),
-                createDefinition(createOptions(spec.orElse(null), requests, countSlots(status), baselinePath), target));
+                spec.map(registered -> ClusterConnection.attachRegistration(definition, registered))
+                        .orElse(definition));
     }
 
     /** Returns the key of an undivided campaign, which has exactly one given set. */

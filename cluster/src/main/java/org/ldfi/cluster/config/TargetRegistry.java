@@ -1,15 +1,16 @@
 package org.ldfi.cluster.config;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.ldfi.meshfile.TextFile;
 import org.ldfi.model.InputException;
@@ -35,13 +36,24 @@ public record TargetRegistry(ClusterDirectory directory) {
         // A registration that was copied by hand, or written before release 0.4.0, has no copy yet.
         TargetSpec previous = findValidSpec(name).orElse(null);
         if (previous != null) {
-            writeSpec(getCopy(name, previous.computeDigest()), previous);
+            writeCopy(name, previous);
         }
-        writeSpec(getCopy(name, spec.computeDigest()), spec);
+        writeCopy(name, spec);
         if (spec instanceof TargetSpec.HttpServices) {
             Files.writeString(getHostMarker(name, spec), "");
         }
         writeSpec(file, spec);
+    }
+
+    /** Identifies all of {@code spec}. Its digest leaves out a command's directory, which may differ between machines. */
+    public static String computeRegistrationId(TargetSpec spec) {
+        return UUID.nameUUIDFromBytes(spec.toJson().getBytes(StandardCharsets.UTF_8))
+                .toString();
+    }
+
+    /** The copy outlives a later registration of {@code name}, so that the findings of earlier campaigns replay. */
+    private void writeCopy(String name, TargetSpec spec) throws IOException {
+        writeSpec(getCopyDirectory(name, spec.computeDigest()).resolve(computeRegistrationId(spec) + SUFFIX), spec);
     }
 
     private static void writeSpec(Path file, TargetSpec spec) throws IOException {
@@ -75,23 +87,51 @@ public record TargetRegistry(ClusterDirectory directory) {
         return spec;
     }
 
-    /** Returns the target with {@code digest} that is or was registered as {@code name}. */
-    public Optional<TargetSpec> findSpec(String name, String digest) {
-        Predicate<TargetSpec> hasDigest = spec -> spec.computeDigest().equals(digest);
-        return findSpec(name)
-                .filter(hasDigest)
-                .or(() -> readSpec(getCopy(name, digest)).filter(hasDigest));
+    /**
+     * Returns the target with {@code digest} that is or was registered as {@code name}. Returns nothing if that may be any of
+     * several commands, since one in another directory is other code.
+     *
+     * @param registrationId that on the machine that submitted the campaign; empty before release 0.7.0
+     */
+    public Optional<TargetSpec> findSpec(String name, String digest, String registrationId) {
+        Path copyDirectory = getCopyDirectory(name, digest);
+        // Releases before 0.7.0 kept one copy for each digest, which is the last that their campaigns can have used.
+        Path legacyCopy = Path.of(copyDirectory + SUFFIX);
+        List<Path> files = new ArrayList<>(List.of(legacyCopy));
+        if (!registrationId.isEmpty() || !Files.exists(legacyCopy)) {
+            files.add(getFile(name));
+            files.addAll(listCopies(copyDirectory));
+        }
+        List<TargetSpec> specs = files.stream()
+                .flatMap(file -> readSpec(file).stream())
+                .filter(spec -> spec.computeDigest().equals(digest))
+                .distinct()
+                .toList();
+        return specs.stream()
+                .filter(spec -> specs.size() == 1
+                        || !spec.runsCommands()
+                        || computeRegistrationId(spec).equals(registrationId))
+                .findFirst();
     }
 
-    /** The copy outlives a later registration of {@code name}, so that the findings of earlier campaigns replay. */
-    private Path getCopy(String name, String digest) {
+    private static List<Path> listCopies(Path copyDirectory) {
+        try (Stream<Path> files = Files.isDirectory(copyDirectory) ? Files.list(copyDirectory) : Stream.empty()) {
+            return files.filter(file -> file.toString().endsWith(SUFFIX))
+                    .sorted()
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Path getCopyDirectory(String name, String digest) {
         UUID key = UUID.nameUUIDFromBytes((name + " " + digest).getBytes(StandardCharsets.UTF_8));
-        return directory.getTargetsDirectory().resolve("versions").resolve(key + SUFFIX);
+        return directory.getTargetsDirectory().resolve("versions").resolve(key.toString());
     }
 
     /** Returns the file whose presence shows that {@code spec} was registered on this machine, even if the directory is shared or copied. */
     private Path getHostMarker(String name, TargetSpec spec) {
-        return Path.of(getCopy(name, spec.computeDigest()) + "." + LocalHost.findHostName());
+        return Path.of(getCopyDirectory(name, spec.computeDigest()) + SUFFIX + "." + LocalHost.findHostName());
     }
 
     private static Optional<TargetSpec> readSpec(Path file) {

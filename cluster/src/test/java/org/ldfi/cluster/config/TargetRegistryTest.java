@@ -29,8 +29,24 @@ class TargetRegistryTest {
 
         registry.registerTarget("shop", NEW_SPEC);
 
-        assertThat(registry.findSpec("shop", OLD_SPEC.computeDigest())).contains(OLD_SPEC);
+        assertThat(registry.findSpec("shop", OLD_SPEC.computeDigest(), "")).contains(OLD_SPEC);
         assertThat(registry.findSpec("shop")).contains(NEW_SPEC);
+    }
+
+    @Test
+    void commandInAnotherDirectoryNeverStandsForAnEarlierRegistration() throws IOException {
+        TargetSpec moved = new TargetSpec.Command("old", "/release-2", 1_000);
+        String digest = moved.computeDigest();
+        String otherMachineId = TargetRegistry.computeRegistrationId(new TargetSpec.Command("old", "/other", 1_000));
+        assertThat(registry.findSpec("shop", digest, otherMachineId)).contains(OLD_SPEC);
+
+        registry.registerTarget("shop", moved);
+
+        assertThat(registry.findSpec("shop", digest, TargetRegistry.computeRegistrationId(OLD_SPEC)))
+                .contains(OLD_SPEC);
+        assertThat(registry.findSpec("shop", digest, TargetRegistry.computeRegistrationId(moved)))
+                .contains(moved);
+        assertThat(registry.findSpec("shop", digest, otherMachineId)).isEmpty();
     }
 
     @Test
