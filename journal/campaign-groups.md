@@ -31,8 +31,8 @@ None of these was built, so they have no numbers.
 - Entries before format 7 still delete single parts, because a deleted campaign frees its key, and later ids depend on that.
 - A campaign of 0.6.0 or earlier whose own key ends in `#part-N`, with N from 1 to 999, can look like a part of 0.5.0 whose
   part 0 was deleted. It then counts as such, and is incomplete.
-- Between two submissions of `run`, no part may be running. `wait` then exits with 3, since the log does not know whether the
-  client lives.
+- A `run` sends the leader a heartbeat each second, so that `wait` and `status` do not take a gap between two parts for the end. A new
+  leader knows no heartbeat for up to 2 s, and a `wait` that meets a gap then exits with 3.
 
 `CampaignGroupTest` and `LegacyGroupsTest` have the cases, and `GroupSimulationTest` runs seeded submissions, cancellations and
 resumptions under the simulation's faults and a retention of 15 s.

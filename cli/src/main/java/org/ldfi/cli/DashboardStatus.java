@@ -101,7 +101,7 @@ final class DashboardStatus {
         ArrayNode ended = json.putArray("ended");
         for (int index = groups.size() - 1; index >= 0; index--) {
             GroupStatus group = groups.get(index);
-            if (group.isRunning()) {
+            if (!GroupResult.hasEnded(group)) {
                 running.insert(0, describeGroup(group));
             } else if (ended.size() < MAX_ENDED_COUNT) {
                 ended.add(describeGroup(group));

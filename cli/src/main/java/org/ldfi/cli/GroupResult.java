@@ -9,13 +9,19 @@ import org.ldfi.report.store.Verdict;
 final class GroupResult {
     private GroupResult() {}
 
-    /** Returns nothing while a part runs. */
+    /** Returns nothing while a part runs, or a {@code run} may yet start one that the verdict needs. */
     static Optional<Verdict> findVerdict(GroupStatus group) {
-        return group.isRunning()
-                ? Optional.empty()
-                : Optional.of(Verdict.combineVerdicts(group.parts().stream()
-                        .map(part -> part.map(ResultExporter::getVerdict).orElse(Verdict.INCOMPLETE))
-                        .toList()));
+        if (group.isRunning()) {
+            return Optional.empty();
+        }
+        Verdict verdict = Verdict.combineVerdicts(group.parts().stream()
+                .map(part -> part.map(ResultExporter::getVerdict).orElse(Verdict.INCOMPLETE))
+                .toList());
+        return verdict == Verdict.INCOMPLETE && group.isDriven() ? Optional.empty() : Optional.of(verdict);
+    }
+
+    static boolean hasEnded(GroupStatus group) {
+        return findVerdict(group).isPresent();
     }
 
     /** Returns the label of the verdict, or "running". */

@@ -100,7 +100,7 @@ record GroupView(GroupStatus group, List<Optional<CampaignStatus>> statuses) {
                 .put("id", group.getId())
                 .put("key", group.getDefinition().getKey())
                 .put("target", group.getDefinition().getTargetName())
-                .put("state", group.isRunning() ? "running" : "ended")
+                .put("state", GroupResult.hasEnded(group) ? "ended" : "running")
                 .put(
                         "verdict",
                         GroupResult.findVerdict(group).map(StoreJson::toLabel).orElse(null));
@@ -110,7 +110,9 @@ record GroupView(GroupStatus group, List<Optional<CampaignStatus>> statuses) {
         if (group.isCancelled()) {
             return "was not submitted before the campaign was cancelled";
         }
-        return "was not submitted, or a release before 0.7.0 has deleted it";
+        return group.isDriven()
+                ? "is not submitted yet"
+                : "was not submitted, or a release before 0.7.0 has deleted it";
     }
 
     /** Most messages concern the cluster, so every running part has them. */

@@ -105,7 +105,10 @@ final class RunCommand extends Subcommand {
                                         .map(id -> "\n" + cluster.describeDetachedCampaign(id))
                                         .orElse(""),
                         getErr());
-                try (notice) {
+                RunHeartbeat heartbeat =
+                        plan.isDivided() ? new RunHeartbeat(cluster.getClient(), output.getSubmissionKey()) : null;
+                try (notice;
+                        heartbeat) {
                     UnavailableException failure = earlyFailure.get();
                     if (failure != null) {
                         throw failure;

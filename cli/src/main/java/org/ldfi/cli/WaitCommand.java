@@ -1,7 +1,11 @@
 package org.ldfi.cli;
 
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.GroupStatus;
 import org.ldfi.campaign.UnavailableException;
+import org.ldfi.campaign.proto.CampaignSummary;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -28,17 +32,26 @@ final class WaitCommand extends Subcommand {
     }
 
     private GroupView awaitEnd(ClusterConnection cluster) {
-        GroupStatus group = cluster.getClient().getGroup(campaignId);
+        CampaignClient client = cluster.getClient();
+        List<Long> awaitedIds = client.getGroup(campaignId).listSummaries().stream()
+                .map(CampaignSummary::getCampaignId)
+                .toList();
         while (true) {
-            group.listSummaries().forEach(part -> cluster.awaitEnd(part.getCampaignId(), getErr()));
+            awaitedIds.forEach(partId -> cluster.awaitEnd(partId, getErr()));
             try {
-                GroupView view = GroupView.fetchView(cluster.getClient(), campaignId);
-                group = view.group();
-                if (!group.isRunning()) {
-                    return view;
+                GroupStatus group = client.getGroup(campaignId);
+                if (GroupResult.hasEnded(group)) {
+                    GroupView view = GroupView.fetchView(client, campaignId);
+                    if (GroupResult.hasEnded(view.group())) {
+                        return view;
+                    }
+                } else if (!group.isRunning()) {
+                    LockSupport.parkNanos(ProgressDisplay.UPDATE_INTERVAL.toNanos());
                 }
+                awaitedIds = group.listRunningIds();
             } catch (UnavailableException e) {
-                // The next iteration waits for a leader, or fails after a restore.
+                // The wait for one part lasts through an outage, and fails after a restore.
+                awaitedIds = List.of(campaignId);
             }
         }
     }

@@ -6,6 +6,7 @@ import static org.ldfi.cli.CommandResult.runLdfi;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -45,6 +46,8 @@ class ClusterGroupsIT {
                             .out())
                     .contains("entry result is error: zone-outage:b");
 
+            checkWaitFollowsARun(fixedMesh);
+
             cluster.runClusterCommand("set-min-workers", "2").assertExitCode(ExitCode.OK);
             String withheldId = submitCampaign(mesh, "--scope=zone-loss");
             await().atMost(TestCluster.TIMEOUT)
@@ -61,6 +64,23 @@ class ClusterGroupsIT {
                             .map(part -> part.at("/part_of/verdict").asString("")))
                     .startsWith("no-bug", "no-bug", "incomplete");
         }
+    }
+
+    /** A {@code run} of five parts starts two at a time, so at some moments none of them runs. */
+    private void checkWaitFollowsARun(Path mesh) {
+        int campaignId = readJson("status", "--json").size() + 1;
+        CompletableFuture<CommandResult> run = CompletableFuture.supplyAsync(
+                () -> runCommand("run", mesh, "--output", directory.resolve("run")),
+                action -> new Thread(action).start());
+        try (ClusterConnection connection = new ClusterConnection(directory.resolve("nodes"))) {
+            await().atMost(TestCluster.TIMEOUT)
+                    .until(() -> connection.getClient().listCampaigns().size() >= campaignId);
+        }
+
+        CommandResult wait = runCommand("wait", campaignId);
+
+        assertThat(wait.out()).startsWith("5 parts").doesNotContain("submitted");
+        wait.assertExitCode(run.join().exitCode());
     }
 
     /** Submits only the first part of the passing campaign {@code campaignId} again, as a client that is killed does. */

@@ -21,6 +21,7 @@ import org.ldfi.campaign.proto.CancelRequest;
 import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.ClusterStatusRequest;
 import org.ldfi.campaign.proto.DefinitionRequest;
+import org.ldfi.campaign.proto.DriverHeartbeat;
 import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ExportRequest;
 import org.ldfi.campaign.proto.ExportSection;
@@ -247,6 +248,14 @@ public final class CampaignClient {
                         .setWaitMs(Math.min(wait.toMillis(), CALL_TIMEOUT_MS / 3))
                         .build())
                 .get(0);
+    }
+
+    /** Sets {@link GroupStatus#isDriven} of the group {@code key} for some seconds, or clears it. */
+    public void sendHeartbeat(String key, boolean isDriving) {
+        callWithRetries(() -> service.sendHeartbeat(DriverHeartbeat.newBuilder()
+                .setGroupKey(key)
+                .setIsDriving(isDriving)
+                .build()));
     }
 
     private List<GroupStatus> readGroups(ListRequest request) {

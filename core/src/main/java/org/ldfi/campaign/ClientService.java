@@ -7,6 +7,8 @@ import org.ldfi.campaign.proto.CancelRequest;
 import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.ClusterStatusRequest;
 import org.ldfi.campaign.proto.DefinitionRequest;
+import org.ldfi.campaign.proto.DriverHeartbeat;
+import org.ldfi.campaign.proto.DriverHeartbeatReply;
 import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ExportRequest;
 import org.ldfi.campaign.proto.ListReply;
@@ -34,6 +36,8 @@ public interface ClientService {
     CompletableFuture<CampaignStatus> cancelCampaign(CancelRequest request);
 
     CompletableFuture<ListReply> listCampaigns(ListRequest request);
+
+    CompletableFuture<DriverHeartbeatReply> sendHeartbeat(DriverHeartbeat heartbeat);
 
     CompletableFuture<ExportReply> exportPage(ExportRequest request);
 

@@ -55,6 +55,11 @@ public record GroupStatus(GroupRecord group, List<Optional<CampaignSummary>> par
         return group.getIsCancelled();
     }
 
+    /** Returns whether a live client may still submit or resume parts. */
+    public boolean isDriven() {
+        return group.getIsDriven() && !isCancelled();
+    }
+
     public boolean isRunning() {
         return !listRunningIds().isEmpty();
     }

@@ -9,6 +9,8 @@ import org.ldfi.campaign.proto.CancelRequest;
 import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.ClusterStatusRequest;
 import org.ldfi.campaign.proto.DefinitionRequest;
+import org.ldfi.campaign.proto.DriverHeartbeat;
+import org.ldfi.campaign.proto.DriverHeartbeatReply;
 import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ExportRequest;
 import org.ldfi.campaign.proto.ListReply;
@@ -51,6 +53,11 @@ final class RemoteClientService implements ClientService {
     @Override
     public CompletableFuture<ListReply> listCampaigns(ListRequest request) {
         return callLeader(CampaignsGrpc.getListCampaignsMethod(), request);
+    }
+
+    @Override
+    public CompletableFuture<DriverHeartbeatReply> sendHeartbeat(DriverHeartbeat heartbeat) {
+        return callLeader(CampaignsGrpc.getSendHeartbeatMethod(), heartbeat);
     }
 
     @Override

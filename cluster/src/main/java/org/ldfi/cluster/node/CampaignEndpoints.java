@@ -44,6 +44,7 @@ record CampaignEndpoints(Supplier<Coordinator> coordinator, ReportMetrics metric
                 .addMethod(bindMethod(CampaignsGrpc.getGetDefinitionMethod(), Coordinator::getDefinition))
                 .addMethod(bindMethod(CampaignsGrpc.getCancelMethod(), Coordinator::cancelCampaign))
                 .addMethod(bindMethod(CampaignsGrpc.getListCampaignsMethod(), Coordinator::listCampaigns))
+                .addMethod(bindMethod(CampaignsGrpc.getSendHeartbeatMethod(), Coordinator::sendHeartbeat))
                 .addMethod(bindMethod(CampaignsGrpc.getExportMethod(), Coordinator::exportPage))
                 .addMethod(bindMethod(CampaignsGrpc.getGetClusterStatusMethod(), Coordinator::getClusterStatus))
                 .addMethod(bindMethod(CampaignsGrpc.getChangeMembershipMethod(), Coordinator::changeMembership))

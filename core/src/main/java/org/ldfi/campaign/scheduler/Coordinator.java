@@ -31,6 +31,8 @@ import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.ClusterStatusRequest;
 import org.ldfi.campaign.proto.Command;
 import org.ldfi.campaign.proto.DefinitionRequest;
+import org.ldfi.campaign.proto.DriverHeartbeat;
+import org.ldfi.campaign.proto.DriverHeartbeatReply;
 import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ExportRequest;
 import org.ldfi.campaign.proto.LeaveReply;
@@ -188,6 +190,11 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
     @Override
     public CompletableFuture<ListReply> listCampaigns(ListRequest request) {
         return callLeader(current -> current.listCampaigns(request));
+    }
+
+    @Override
+    public CompletableFuture<DriverHeartbeatReply> sendHeartbeat(DriverHeartbeat heartbeat) {
+        return callLeader(current -> current.acceptHeartbeat(heartbeat));
     }
 
     @Override

@@ -24,7 +24,7 @@ record GroupSelection(CampaignStateMachine state, ListRequest request) {
         };
     }
 
-    ListReply buildReply(long timeMs) {
+    ListReply buildReply(DriverLeases driverLeases, long timeMs) {
         Collection<CampaignGroup> groups = selectGroups();
         ListReply.Builder reply = ListReply.newBuilder();
         for (CampaignGroup group : groups) {
@@ -33,7 +33,8 @@ record GroupSelection(CampaignStateMachine state, ListRequest request) {
                     && record.getDefinition().getPartCount() > 1) {
                 record.getDefinitionBuilder().clearManifest();
             }
-            reply.addGroups(record);
+            reply.addGroups(record.setIsDriven(
+                    driverLeases.isDriven(record.getDefinition().getKey(), timeMs)));
         }
         groups.stream()
                 .flatMap(group -> group.listCampaignIds().stream())

@@ -18,6 +18,8 @@ import org.ldfi.campaign.proto.CancelRequest;
 import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.Command;
 import org.ldfi.campaign.proto.DefinitionRequest;
+import org.ldfi.campaign.proto.DriverHeartbeat;
+import org.ldfi.campaign.proto.DriverHeartbeatReply;
 import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ExportRequest;
 import org.ldfi.campaign.proto.LeaderStart;
@@ -62,6 +64,7 @@ final class Leader {
     private final Scheduler scheduler;
     private final SizeLimit sizeLimit;
     private final EndRecorder endRecorder;
+    private final DriverLeases driverLeases = new DriverLeases();
     private final CompletableFuture<Void> started = new CompletableFuture<>();
     private final List<StatusWait> statusWaits = new ArrayList<>();
     private final List<DeferredRead> deferredReads = new ArrayList<>();
@@ -197,8 +200,13 @@ final class Leader {
                 ? CompletableFuture.completedFuture(null)
                 : awaitAnyEnd(request.getAwaitedCampaignIdsList(), request.getWaitMs());
         GroupSelection selection = new GroupSelection(term.state, request);
-        return wait.thenCompose(
-                ignored -> readCampaigns(selection::containsCampaign, () -> selection.buildReply(term.getTimeMs())));
+        return wait.thenCompose(ignored ->
+                readCampaigns(selection::containsCampaign, () -> selection.buildReply(driverLeases, term.getTimeMs())));
+    }
+
+    CompletableFuture<DriverHeartbeatReply> acceptHeartbeat(DriverHeartbeat heartbeat) {
+        driverLeases.acceptHeartbeat(heartbeat, term.getTimeMs());
+        return CompletableFuture.completedFuture(DriverHeartbeatReply.getDefaultInstance());
     }
 
     CompletableFuture<ExportReply> exportPage(ExportRequest request) {

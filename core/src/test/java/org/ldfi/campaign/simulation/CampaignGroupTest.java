@@ -138,6 +138,20 @@ class CampaignGroupTest {
         assertThat(status.listRunningIds()).containsExactly(id);
     }
 
+    @Test
+    void aGroupIsDrivenUntilItsClientFinishesOrFallsSilent() {
+        long id = defineGroup("night", 2, 0).submitAllParts(false);
+
+        client.sendHeartbeat("night", true);
+        assertThat(client.getGroup(id).isDriven()).isTrue();
+        client.sendHeartbeat("night", false);
+        assertThat(client.getGroup(id).isDriven()).isFalse();
+
+        client.sendHeartbeat("night", true);
+        cluster.simulator.runFor(10_000);
+        assertThat(client.getGroup(id).isDriven()).isFalse();
+    }
+
     private void endCampaignAfter(long delayMs, String key) {
         cluster.simulator.runFor(delayMs);
         client.cancelGroup(client.submitCampaign(definePart(key, 0)).getCampaignId());

@@ -1,0 +1,8 @@
+# `wait` ended between two parts of a `run`
+
+- **Found by:** a model's review of 0.6.0.
+- **Symptom:** `wait` exited with 3, and `status` said `incomplete`, for a campaign that `run --cluster` went on to complete.
+- **Cause:** While `run` exports a part, none may be running, and the cluster could not tell that from a dead client.
+- **Fix:** `run` sends the leader a heartbeat. For 10 s after one, an incomplete campaign that is not cancelled counts as running. So
+  `wait` ends up to 10 s later after a `run` was killed.
+- **Test:** `ClusterGroupsIT`, `CampaignGroupTest.aGroupIsDrivenUntilItsClientFinishesOrFallsSilent`.
