@@ -30,14 +30,23 @@ class SearchKnownIssuesTest {
                   collector: {endpoints: {ingest: {steps: [{call: store.put, replica: 0, timeout_ms: 50}]}}}
                   store: {replicas: 2, hosts: [n1], endpoints: {put: {}}}
                 """, "mesh"));
-        SearchOptions options = new OptionsBuilder(List.of(Request.EMPTY), 2)
-                .setFilter(new FaultFilter(List.of(FaultKind.CRASH, FaultKind.HOST_OUTAGE), List.of(), List.of()))
+        SearchOptions options = new OptionsBuilder(List.of(Request.EMPTY), 3)
+                .setFilter(new FaultFilter(
+                        List.of(
+                                FaultKind.CRASH,
+                                FaultKind.DROP_REQUEST,
+                                FaultKind.DROP_RESPONSE,
+                                FaultKind.HOST_OUTAGE),
+                        List.of(),
+                        List.of()))
                 .setPacking(SearchOptions.Packing.ON)
                 .build();
-        Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
 
-        new SimulatedCampaign(search, () -> emulator, 1).runToEnd(unused -> {});
+        for (long scheduleSeed = 0; scheduleSeed < 8; scheduleSeed++) {
+            Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
+            new SimulatedCampaign(search, () -> emulator, scheduleSeed).runToEnd(unused -> {});
 
-        SearchAssertions.assertCausesMatchRuns(search, emulator);
+            SearchAssertions.assertCausesMatchRuns(search, emulator);
+        }
     }
 }
