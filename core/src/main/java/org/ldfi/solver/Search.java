@@ -153,9 +153,9 @@ public final class Search {
         return isNew ? Effect.APPLIED : Effect.IGNORED;
     }
 
-    /** Changes the budget. A larger one resumes a search whose status is {@link Status#BUDGET_EXHAUSTED}. */
+    /** Changes the budget. A larger one resumes a search whose status is {@link Status#BUDGET_EXHAUSTED}; a smaller one closes runs. */
     public void setMaxExperiments(long maxExperiments) {
-        tasks.setMaxExperiments(maxExperiments);
+        tasks.setMaxExperiments(maxExperiments, experiments::isCounted);
         finishStep();
     }
 

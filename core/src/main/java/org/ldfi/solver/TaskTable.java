@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 
@@ -51,8 +52,29 @@ final class TaskTable {
         return maxExperiments - chargedRowCount;
     }
 
-    void setMaxExperiments(long maxExperiments) {
+    /** Defers the open runs that a smaller budget does not cover, the least urgent first. Those of {@code isCounted} rows cost nothing. */
+    void setMaxExperiments(long maxExperiments, IntPredicate isCounted) {
         this.maxExperiments = maxExperiments;
+        if (chargedRowCount <= maxExperiments) {
+            return;
+        }
+        List<Task.Run> runs = openTasks.descendingSet().stream()
+                .filter(Task.Run.class::isInstance)
+                .map(Task.Run.class::cast)
+                .toList();
+        for (Task.Run run : runs) {
+            int row = getRow(run.id());
+            if (chargedRowCount > maxExperiments && chargedRows.get(row) && !isCounted.test(row)) {
+                chargedRows.clear(row);
+                chargedRowCount--;
+            }
+        }
+        for (Task.Run run : runs) {
+            if (!chargedRows.get(getRow(run.id()))) {
+                closeTask(run.id());
+                (isFreshRun(run.id()) ? repeatedRuns : deferredRuns).add(run);
+            }
+        }
     }
 
     /** Adds a run, which a later {@link #openAffordableRuns} opens. */
