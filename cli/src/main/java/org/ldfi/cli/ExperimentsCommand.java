@@ -1,6 +1,7 @@
 package org.ldfi.cli;
 
 import java.nio.file.Path;
+import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.StoreJson;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -12,9 +13,10 @@ final class ExperimentsCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        InterruptedRuns.openDirectory(path, getErr())
-                .forEachExperiment(
-                        experiment -> getOut().print(StoreJson.MAPPER.writeValueAsString(experiment) + "\n"));
-        return ExitCode.OK;
+        CampaignDirectory directory = InterruptedRuns.openDirectory(path, getErr());
+        return LinePrinter.printLines(
+                sink -> directory.forEachExperiment(
+                        experiment -> sink.accept(StoreJson.MAPPER.writeValueAsString(experiment))),
+                getOut());
     }
 }

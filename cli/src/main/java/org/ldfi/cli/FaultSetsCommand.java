@@ -7,6 +7,7 @@ import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.StopReason;
 import org.ldfi.report.text.ResultText;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,12 +49,13 @@ final class FaultSetsCommand extends Subcommand {
         if (result.stopReason() != StopReason.COMPLETE) {
             getErr().println(ResultText.describeVerdict(result));
         }
-        directory
+        FailingSetDiagram sets = directory
                 .readFailingSets()
                 .filterLabels(label -> label.matchesRequest(seed, requestIndex)
-                        && (selectedId == null || selectedId.equals(label.findingId())))
-                .streamSets()
-                .forEachOrdered(set -> getOut().print(set.faults() + "\n"));
-        return ExitCode.OK;
+                        && (selectedId == null || selectedId.equals(label.findingId())));
+        return LinePrinter.printLines(
+                sink -> sets.streamSets()
+                        .forEachOrdered(set -> sink.accept(set.faults().toString())),
+                getOut());
     }
 }
