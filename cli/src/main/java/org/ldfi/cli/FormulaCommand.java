@@ -39,8 +39,7 @@ final class FormulaCommand extends Subcommand {
         getOut().print("c ldfi formula for seed " + seed + ", request " + requestIndex + " and at most " + size
                 + " faults" + (given.size() == 0 ? "" : " besides the given one") + "\n");
         inspector
-                .buildFormula(seed, requestIndex, size)
-                .withGivenFaults(given.faults())
+                .buildFormula(seed, requestIndex, size, directory::readFailingSets)
                 .writeDimacs(getOut());
         return ExitCode.OK;
     }

@@ -3,6 +3,7 @@ package org.ldfi.solver.diagram;
 import static org.ldfi.solver.diagram.NodeTable.EMPTY;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -18,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ldfi.model.CodePointOrder;
 import org.ldfi.model.Fault;
@@ -262,6 +264,37 @@ public final class FailingSetDiagram {
         return faults.stream().allMatch(fault -> fault.subject().chars().allMatch(code -> code > ' '))
                 ? sets
                 : sets.sorted(Comparator.comparing(set -> set.faults().toString(), CodePointOrder::compare));
+    }
+
+    /**
+     * Returns clauses that can be satisfied if and only if the faults that are on contain a set. The variables from 1 on are those of
+     * {@link #getFaults}, followed by one for each node: if that is on, the faults contain a set of the node.
+     */
+    public List<int[]> toClauses() {
+        List<int[]> clauses = new ArrayList<>();
+        addClause(clauses, IntList.of(), root);
+        for (int node = 0; node < nodes.getNodeCount(); node++) {
+            int negation = -getVariable(node);
+            addClause(clauses, IntList.of(negation, 1 + nodes.getFaultIndex(node)), nodes.getLow(node));
+            addClause(clauses, IntList.of(negation), nodes.getHigh(node), nodes.getLow(node));
+        }
+        return clauses;
+    }
+
+    /** A leaf with labels is true, and {@link NodeTable#EMPTY} is false. */
+    private void addClause(List<int[]> clauses, IntList literals, int... references) {
+        if (Arrays.stream(references).noneMatch(reference -> reference < EMPTY)) {
+            clauses.add(IntStream.concat(
+                            literals.intStream(),
+                            Arrays.stream(references)
+                                    .filter(reference -> reference != EMPTY)
+                                    .map(this::getVariable))
+                    .toArray());
+        }
+    }
+
+    private int getVariable(int node) {
+        return 1 + faults.size() + node;
     }
 
     /** Visits disjoint products that together hold every set. The faults of one factor are followed by the same sets and labels. */

@@ -7,9 +7,9 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Derivation;
@@ -33,27 +33,20 @@ final class FormulaGoal implements Goal {
         this.classIndex = classIndex;
     }
 
-    /** Requires that no set of at most {@code size} faults still needs an experiment. */
-    static Formula buildFormula(Workspace workspace, int classIndex, int size) {
+    /** Requires that no set of at most {@code size} faults still needs an experiment. Returns nothing past {@code workLimit}. */
+    static Optional<Formula> buildFormula(Workspace workspace, int classIndex, int size, long workLimit) {
         FormulaGoal goal = new FormulaGoal(workspace, classIndex);
         BitSet classes = new BitSet();
         classes.set(classIndex);
         Job job = Job.newBuilder()
                 .setSize(size)
-                .setWorkLimit(Long.MAX_VALUE / 2)
+                .setWorkLimit(workLimit)
                 .setWorkPerSet(JobPlanner.WORK_PER_SET)
                 .build();
-        BranchAndBound.search(workspace, goal, job, classes);
-
-        int[] all = IntStream.rangeClosed(1, goal.faults.size()).toArray();
-        int[] crashes = Arrays.stream(all)
-                .filter(variable -> goal.faults.get(variable - 1).kind().isCrash())
-                .toArray();
-        int variableCount = goal.limitCount(all, size, all.length);
-        if (workspace.options.maxCrashes() < size) {
-            variableCount = goal.limitCount(crashes, workspace.options.maxCrashes(), variableCount);
-        }
-        return new Formula(goal.faults, variableCount, goal.clauses);
+        return BranchAndBound.search(workspace, goal, job, classes).isEmpty()
+                ? Optional.of(new Formula(goal.faults, goal.faults.size(), goal.clauses)
+                        .limitFaults(size, workspace.options.maxCrashes()))
+                : Optional.empty();
     }
 
     @Override
@@ -76,7 +69,7 @@ final class FormulaGoal implements Goal {
     @Override
     public void acceptProof(IntList excluded) {
         IntStream someIsOff = workspace.scenario.getInjectedFaults().intStream().map(fault -> -getVariable(fault));
-        // At the crash limit, the variables of instances are excluded too. They are no faults, and limitCount covers
+        // At the crash limit, the variables of instances are excluded too. They are no faults, and limitFaults covers
         // their crashes.
         IntStream someIsOn = excluded.intStream()
                 .filter(fault -> workspace.graph.findCrashCounter(fault) == null)
@@ -103,28 +96,5 @@ final class FormulaGoal implements Goal {
             faults.add(workspace.sites.toFault(fault));
             return faults.size();
         });
-    }
-
-    /**
-     * Adds a sequential counter that lets at most {@code limit} of {@code inputs} be on, and returns the new number of
-     * variables. The variable {@code base + index * limit + count} is on if more than {@code count} inputs up to
-     * {@code index} are.
-     */
-    private int limitCount(int[] inputs, int limit, int variableCount) {
-        int base = variableCount + 1;
-        for (int index = 0; index < inputs.length; index++) {
-            int input = inputs[index];
-            int current = base + index * limit;
-            clauses.add(limit == 0 ? new int[] {-input} : new int[] {-input, current});
-            for (int count = 0; count < limit && index > 0; count++) {
-                int previous = current - limit + count;
-                clauses.add(new int[] {-previous, current + count});
-                clauses.add(
-                        count + 1 < limit
-                                ? new int[] {-input, -previous, current + count + 1}
-                                : new int[] {-input, -previous});
-            }
-        }
-        return variableCount + inputs.length * limit;
     }
 }

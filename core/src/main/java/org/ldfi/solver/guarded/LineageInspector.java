@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.ldfi.lineage.graph.Action;
 import org.ldfi.lineage.graph.Child;
@@ -23,14 +24,19 @@ import org.ldfi.lineage.graph.Lineage;
 import org.ldfi.lineage.graph.LineageGraph;
 import org.ldfi.lineage.graph.State;
 import org.ldfi.lineage.graph.proto.LineageDelta;
+import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
 import org.ldfi.solver.RequestGroups;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SearchVersion;
 import org.ldfi.solver.SolverCodec;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 
 /** Answers questions about the stored lineage of a finished campaign. */
 public final class LineageInspector {
+    /** A few seconds. */
+    private static final long MAX_FORMULA_WORK = 20_000_000;
+
     private final SearchOptions options;
     private final Lineage lineage;
     private final Long2IntOpenHashMap originsByState = new Long2IntOpenHashMap();
@@ -79,10 +85,36 @@ public final class LineageInspector {
                         .toByteString());
     }
 
-    /** Requires that the campaign is complete up to {@code size}. */
-    public Formula buildFormula(long seed, int requestIndex, int size) {
+    /**
+     * Requires that the campaign is complete up to {@code size}. The lineage gives a clause for about each failing set, so a large
+     * answer is encoded from the diagram that {@code failingSets} supplies. The sets of that diagram and
+     * the solutions have the given faults, which {@code size} does not count.
+     */
+    public Formula buildFormula(long seed, int requestIndex, int size, Supplier<FailingSetDiagram> failingSets) {
+        return buildFormula(seed, requestIndex, size, failingSets, MAX_FORMULA_WORK);
+    }
+
+    Formula buildFormula(
+            long seed, int requestIndex, int size, Supplier<FailingSetDiagram> failingSets, long workLimit) {
         Workspace workspace = createWorkspace(seed, requestIndex);
-        return FormulaGoal.buildFormula(workspace, workspace.findClass(requestIndex), size);
+        List<Fault> given = FaultSet.parse(options.filter().given()).faults();
+        return FormulaGoal.buildFormula(workspace, workspace.findClass(requestIndex), size, workLimit)
+                .map(formula -> formula.withGivenFaults(given))
+                .orElseGet(() -> {
+                    FailingSetDiagram sets = failingSets
+                            .get()
+                            .filterLabels(label -> label.matchesRequest(seed, requestIndex))
+                            .withoutRequests();
+                    return new Formula(
+                                    sets.getFaults(), sets.getFaults().size() + sets.getNodeCount(), sets.toClauses())
+                            .limitFaults(
+                                    size + given.size(),
+                                    options.maxCrashes()
+                                            + (int) given.stream()
+                                                    .filter(fault ->
+                                                            fault.kind().isCrash())
+                                                    .count());
+                });
     }
 
     public Explanation explainFaults(long seed, int requestIndex, FaultSet faults) {

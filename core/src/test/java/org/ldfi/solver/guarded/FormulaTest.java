@@ -69,14 +69,18 @@ class FormulaTest {
         new SimulatedCampaign(search, () -> emulator, seed).runToEnd(unused -> {});
         int requestIndex = mesh.requests().size() - 1;
 
-        Formula formula = SearchWorker.inspectLineage(options, search.getDeltas(0, search.getLineageVersion()))
-                .orElseThrow()
-                .buildFormula(1, requestIndex, MAX_FAULTS);
+        LineageInspector inspector = SearchWorker.inspectLineage(
+                        options, search.getDeltas(0, search.getLineageVersion()))
+                .orElseThrow();
 
-        assertThat(listMinimalSolutions(formula))
-                .containsExactlyInAnyOrderElementsOf(search.streamFailingSets(1, requestIndex)
-                        .map(FailingSet::faults)
-                        .toList());
+        // Past the work limit, the clauses come from the diagram.
+        for (long workLimit : new long[] {Long.MAX_VALUE / 2, 1}) {
+            assertThat(listMinimalSolutions(
+                            inspector.buildFormula(1, requestIndex, MAX_FAULTS, search::getFailingSets, workLimit)))
+                    .containsExactlyInAnyOrderElementsOf(search.streamFailingSets(1, requestIndex)
+                            .map(FailingSet::faults)
+                            .toList());
+        }
     }
 
     /** Finds the solutions of each size in turn, and forbids the supersets of each one found. */
