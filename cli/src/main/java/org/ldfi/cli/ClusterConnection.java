@@ -70,6 +70,10 @@ final class ClusterConnection implements AutoCloseable {
         return client;
     }
 
+    Optional<String> findLeaderName() {
+        return cluster.findLeaderName();
+    }
+
     ClusterReport inspectCluster() {
         return ClusterInspector.inspectCluster(new ClusterDirectory(directory), cluster.getChannels());
     }

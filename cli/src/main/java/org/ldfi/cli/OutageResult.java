@@ -1,6 +1,7 @@
 package org.ldfi.cli;
 
 import java.nio.file.Path;
+import java.util.Optional;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
@@ -32,7 +33,15 @@ final class OutageResult {
         this.lastStatus = status.build();
     }
 
-    static String describeOutage(UnavailableException cause, Path clusterDirectory, Path outputPath) {
+    static String describeOutage(
+            UnavailableException cause, Optional<String> leaderName, Path clusterDirectory, Path outputPath) {
+        if (leaderName.isPresent()) {
+            return "the result could not be read because the cluster's leader, " + leaderName.get()
+                    + ", did not answer in time: "
+                    + cause.getMessage() + " (remedy: see 'ldfi cluster status --dir "
+                    + Formats.quotePath(clusterDirectory)
+                    + "', and repeat this run with --output " + Formats.quotePath(outputPath) + " to resume it)";
+        }
         return "the verdict was withheld because the cluster was degraded: it had no reachable leader, which needs a majority of the"
                 + " coordinators: " + cause.getMessage()
                 + " (remedy: restart the coordinators that 'ldfi cluster status --dir "

@@ -119,7 +119,8 @@ final class RunCommand extends Subcommand {
                     if (output.isComplete()) {
                         throw e;
                     }
-                    driver.recordOutage(OutageResult.describeOutage(e, directory, output.getPath()));
+                    driver.recordOutage(
+                            OutageResult.describeOutage(e, cluster.findLeaderName(), directory, output.getPath()));
                 }
                 return output.publishResult(getOut());
             }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -67,6 +68,10 @@ final class LeaderChannel implements AutoCloseable {
 
     CompletableFuture<Void> getFirstContact() {
         return firstContact;
+    }
+
+    synchronized Optional<String> findLeaderName() {
+        return Optional.ofNullable(leader).map(Leader::name);
     }
 
     /** Orders {@code names}, stably: the followers that answer, then the leader, then the nodes that do not. */

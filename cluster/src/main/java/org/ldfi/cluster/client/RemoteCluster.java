@@ -1,6 +1,7 @@
 package org.ldfi.cluster.client;
 
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,11 @@ public final class RemoteCluster implements AutoCloseable {
 
     public CoordinatorChannels getChannels() {
         return channels;
+    }
+
+    /** Returns the coordinator that is connected and claims to lead. Its claim does not wait for the entries that it applies. */
+    public Optional<String> findLeaderName() {
+        return leaderChannel.findLeaderName();
     }
 
     /** Completes when a leader is known, or when every coordinator has answered or its connection has failed. */

@@ -93,17 +93,23 @@ public final class ClusterInspector {
                         .join())
                 .orElse(null);
         Voters voters = Voters.ofFirstGeneration(config).selectLatest(states);
+        boolean isBusy = status == null && leader.isPresent() && hasMajority(leader.get(), states, voters);
         for (CoordinatorAddress address : config.listNodes()) {
             Optional<NodeState> state = states.stream()
                     .filter(node -> node.getName().equals(address.name()))
                     .findFirst();
             if (voters.contains(address.name())) {
-                addCoordinator(address, state.orElse(null), status != null && state.equals(leader));
+                addCoordinator(address, state.orElse(null), (status != null || isBusy) && state.equals(leader));
             } else {
                 addStandby(address, state.orElse(null), states);
             }
         }
-        if (status == null) {
+        if (isBusy) {
+            String name = leader.orElseThrow().getName();
+            blockers.add(Blockers.create(
+                    name + " leads, but is busy and did not answer within " + ANSWER_TIMEOUT.toSeconds() + " s",
+                    "repeat this command; if it stays busy, see the log of " + name));
+        } else if (status == null) {
             blockers.add(Blockers.create(
                     "no coordinator leads",
                     "start or reconnect a majority of the coordinators, and wait for an election"));
@@ -122,6 +128,16 @@ public final class ClusterInspector {
                 status == null ? null : status.getLiveWorkerCount(),
                 status == null ? null : status.getRunningCampaignCount(),
                 nodes);
+    }
+
+    /** A leader that has lost its majority still claims to lead until its next heartbeats time out. */
+    private static boolean hasMajority(NodeState leader, List<NodeState> states, Voters voters) {
+        long followerCount = states.stream()
+                .filter(state -> voters.contains(state.getName())
+                        && state.getPhase() == Phase.PHASE_ACTIVE
+                        && state.getTerm() == leader.getTerm())
+                .count();
+        return followerCount >= voters.getMajority();
     }
 
     private void addCoordinator(CoordinatorAddress address, @Nullable NodeState state, boolean isLeader) {

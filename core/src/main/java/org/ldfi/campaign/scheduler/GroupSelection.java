@@ -10,8 +10,11 @@ import org.ldfi.campaign.state.CampaignStateMachine;
 
 /** The groups that {@code request} asks for. The caller holds the lock of {@code state}. */
 record GroupSelection(CampaignStateMachine state, ListRequest request) {
-    /** {@code campaignId} is that of a retained campaign. */
-    boolean containsCampaign(long campaignId) {
+    /**
+     * Returns whether the reply waits for the end record of the retained campaign {@code campaignId}. The list of all campaigns does
+     * not, because one team's large record would delay every other team.
+     */
+    boolean awaitsEndRecord(long campaignId) {
         CampaignGroup group = state.getGroups().getGroup(campaignId);
         return switch (request.getGroupCase()) {
             case CAMPAIGN_ID -> group.listCampaignIds().contains(request.getCampaignId());
@@ -20,7 +23,7 @@ record GroupSelection(CampaignStateMachine state, ListRequest request) {
                         .findGroup(request.getKey())
                         .filter(group::equals)
                         .isPresent();
-            case GROUP_NOT_SET -> true;
+            case GROUP_NOT_SET -> request.getAwaitedCampaignIdsList().contains(campaignId);
         };
     }
 
@@ -39,8 +42,7 @@ record GroupSelection(CampaignStateMachine state, ListRequest request) {
         groups.stream()
                 .flatMap(group -> group.listCampaignIds().stream())
                 .sorted()
-                .forEach(id -> reply.addCampaigns(
-                        state.getCampaign(id).getStatus(timeMs).getSummary()));
+                .forEach(id -> reply.addCampaigns(state.getCampaign(id).getRecordedSummary(timeMs)));
         return reply.build();
     }
 

@@ -199,6 +199,20 @@ public final class Campaign {
         return status.setRevision(2 * record.getEndCount() + (running == null ? 0 : 1));
     }
 
+    /** Returns the summary, which shows no end before its record is logged. */
+    public CampaignSummary getRecordedSummary(long timeMs) {
+        CampaignSummary.Builder stated = getStatus(timeMs).getSummaryBuilder();
+        if (isEndPending()) {
+            stated.clearVerdict()
+                    .clearStopReason()
+                    .clearStopMessage()
+                    .clearCompleteUpTo()
+                    .clearHasEmptyScope()
+                    .clearRetractedVerdict();
+        }
+        return stated.build();
+    }
+
     public ExportReply readPage(ExportSection section, long offset) {
         return SearchViews.readPage(data, running == null ? null : running.search(), record, section, offset);
     }
