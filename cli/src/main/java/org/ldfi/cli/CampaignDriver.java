@@ -299,6 +299,10 @@ final class CampaignDriver {
                 parts.stream().map(part -> part.campaignId).toList(),
                 wait);
         reopenChangedParts(group);
+        deadline.reserveExportTime(parts.stream()
+                .flatMap(part -> group.parts().get(part.index).stream())
+                .mapToLong(CampaignSummary::getFailingSetNodeCount)
+                .sum());
         for (Part part : parts) {
             boolean isOldest = part.index == parts.get(0).index;
             if (isOldest || (deadline.isExpired() && !part.isStopped) || hasChanged(part, group)) {

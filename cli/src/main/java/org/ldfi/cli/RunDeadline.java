@@ -34,10 +34,14 @@ final class RunDeadline {
     /** A shorter timeout would keep a short campaign on a loaded machine from writing its result. */
     private static final long MIN_READ_TIMEOUT_MS = 20_000;
 
+    /** Uniting, storing and reporting failing sets took 1,400 ns for each node of their diagrams, on a busy machine. */
+    private static final long EXPORT_NANOS_PER_NODE = 2_000;
+
     private final LongSupplier elapsedMs;
     private final long durationMs;
     private final long reserveMs;
     private long verificationMs;
+    private long exportMs;
 
     /** A {@code durationMs} of 0 never expires. */
     RunDeadline(long durationMs, LongSupplier elapsedMs) {
@@ -58,7 +62,7 @@ final class RunDeadline {
 
     /** Returns whether the search must end. */
     boolean isExpired() {
-        return elapsedMs.getAsLong() >= durationMs - reserveMs - verificationMs;
+        return elapsedMs.getAsLong() >= durationMs - reserveMs - verificationMs - exportMs;
     }
 
     /** Returns the timeout of the runs that precede the search, or 0 for none. They get a short one even after the search must end. */
@@ -70,6 +74,11 @@ final class RunDeadline {
     /** Ends the search earlier by {@code time}, without which its sizes would not count as complete. A short budget keeps none. */
     void reserveVerificationTime(Duration time) {
         verificationMs = time.toMillis() <= durationMs * MAX_VERIFICATION_FRACTION ? time.toMillis() : 0;
+    }
+
+    /** Ends the search earlier by the time that the export of diagrams with {@code nodeCount} nodes takes. It replaces the last such time. */
+    void reserveExportTime(long nodeCount) {
+        exportMs = TimeUnit.NANOSECONDS.toMillis(nodeCount * EXPORT_NANOS_PER_NODE);
     }
 
     /** Returns the time until the output files must be begun, which may be negative. */

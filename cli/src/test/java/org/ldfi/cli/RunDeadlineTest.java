@@ -22,6 +22,16 @@ class RunDeadlineTest {
     }
 
     @Test
+    void aLargeAnswerEndsTheSearchEarlier() {
+        RunDeadline deadline = new RunDeadline(300_000, () -> 250_000);
+
+        deadline.reserveExportTime(1_000_000);
+        assertThat(deadline.isExpired()).isFalse();
+        deadline.reserveExportTime(20_000_000);
+        assertThat(deadline.isExpired()).isTrue();
+    }
+
+    @Test
     void aCallAfterTheDurationStillHasTimeForAnAnswer() {
         assertThat(new RunDeadline(1, () -> 60_000).getCallTimeoutMs()).isEqualTo(4_000);
     }

@@ -14,9 +14,6 @@ import org.ldfi.solver.proto.FailingSetMessage;
 
 /** The append-only items from which {@link FailingSetCodec#decodeItems} builds a search's answer. No coordinator builds it. */
 final class FailingSetLog {
-    /** Earlier releases ignore an event, and would export no set. They fail to parse this as a fault id instead. */
-    private static final String UPGRADE_NOTICE = "this campaign needs ldfi 0.7.0 or later";
-
     private final List<ByteString> items = new ArrayList<>();
     private final Set<ByteString> derivedDiagrams = new HashSet<>();
     private Set<String> confirmedIds = new LinkedHashSet<>();
@@ -78,9 +75,6 @@ final class FailingSetLog {
     }
 
     private void addEvent(FailingSetEvent.Builder event) {
-        FailingSetMessage.Builder item = FailingSetMessage.newBuilder().setEvent(event);
-        items.add((items.isEmpty() ? item.addFaultIds(UPGRADE_NOTICE) : item)
-                .build()
-                .toByteString());
+        items.add(FailingSetMessage.newBuilder().setEvent(event).build().toByteString());
     }
 }

@@ -25,7 +25,7 @@ import org.ldfi.model.Interner;
 public final class DiagramBuilder {
     /** Each merge of pending products copies the chains that it changes, so it should be shared by many products. */
     private static final int MAX_PENDING_FAULT_COUNT = 1 << 16;
-    /** Unreachable nodes take about 30 bytes each, so fewer than this are not worth a copy of the others. */
+    /** Unreachable nodes take about 40 bytes each, so fewer than this are not worth a copy of the others. */
     private static final int MIN_COMPACTED_NODE_COUNT = 1 << 18;
 
     private record Product(int leaf, int[][] factors) {}

@@ -19,11 +19,9 @@ public final class DiagramCodec {
         return Compression.compressBytes(encodeDiagram(diagram).toByteString());
     }
 
-    /** Decodes the result of {@link #compressDiagram}. Its checksum replaces the search for duplicate nodes, which takes longest. */
     public static FailingSetDiagram decompressDiagram(ByteString compressed) {
         return decodeDiagram(
-                SolverCodec.parseMessage(DiagramMessage.parser(), Compression.decompressTrustedBytes(compressed)),
-                false);
+                SolverCodec.parseMessage(DiagramMessage.parser(), Compression.decompressTrustedBytes(compressed)));
     }
 
     public static DiagramMessage encodeDiagram(FailingSetDiagram diagram) {
@@ -54,10 +52,6 @@ public final class DiagramCodec {
 
     /** @throws InputException if {@code message} is not a diagram that {@link #encodeDiagram} wrote */
     public static FailingSetDiagram decodeDiagram(DiagramMessage message) {
-        return decodeDiagram(message, true);
-    }
-
-    private static FailingSetDiagram decodeDiagram(DiagramMessage message, boolean checksDuplicates) {
         List<Fault> faults =
                 message.getFaultIdsList().stream().map(Fault::parse).toList();
         NodeTable nodes = new NodeTable();
@@ -68,10 +62,9 @@ public final class DiagramCodec {
                 int high = convertChild(node, message.getHighChildren(node));
                 int low = convertChild(node, message.getLowChildren(node));
                 checkValidity(faultIndex < faults.size() && faultIndex >= 0, "a node has an unknown fault");
-                int added = checksDuplicates
-                        ? nodes.internNode(faultIndex, high, low)
-                        : nodes.appendNode(faultIndex, high, low);
-                checkValidity(added == node, "a node is redundant");
+                checkValidity(high != NodeTable.EMPTY, "a node is redundant");
+                // A duplicate node would change no set, and the search for one would take longer than all the rest.
+                nodes.appendNode(faultIndex, high, low);
             }
             checkValidity(message.getRoot() >= 0 || message.getFaultIndexesCount() == 0, "its root is a leaf");
             nodes.countSets(message.getRoot());

@@ -149,13 +149,14 @@ public final class DiagramUnion {
 
         private final long[] heads;
         /** For each head that is a node: the rank of its fault, and its index in the lower 32 bits. It is filled on first use. */
-        private final LongHeapPriorityQueue queue = new LongHeapPriorityQueue();
+        private final LongHeapPriorityQueue queue;
 
         private final LongArrayList highChildren = new LongArrayList();
         private boolean isQueueFilled;
 
         ChainMerge(long[] heads) {
             this.heads = heads;
+            this.queue = new LongHeapPriorityQueue(heads.length);
             for (long head : heads) {
                 updateSums(head, 1);
             }

@@ -23,15 +23,18 @@ final class NodeTable {
     private static final int INITIAL_SLOT_COUNT = 16;
 
     private static final int FIELD_COUNT = 3;
-    private static final int NODE_BYTE_COUNT = 30;
+    private static final int NODE_BYTE_COUNT = 40;
 
     /** Each node's fault index, high child and low child, side by side so that reading a node costs one cache miss. */
     private final IntArrayList fields = new IntArrayList();
 
     private final LongArrayList setCounts = new LongArrayList();
     private final Interner<List<SetLabel>> leaves = new Interner<>();
-    /** An open-addressing table of node indexes plus one, at most half full. */
-    private int[] slots = new int[INITIAL_SLOT_COUNT];
+    /**
+     * An open-addressing table, at most half full. A slot has a node's hash in its upper 32 bits, and its index plus one in the lower.
+     * So a probe reads no other node, and a resize none at all, each of which would miss the processor's cache.
+     */
+    private long[] slots = new long[INITIAL_SLOT_COUNT];
 
     private long requestByteCount;
 
@@ -57,18 +60,25 @@ final class NodeTable {
         if (high == EMPTY) {
             return low;
         }
-        int slot = findSlot(faultIndex, high, low);
-        if (slots[slot] != 0) {
-            return slots[slot] - 1;
-        }
-        slots[slot] = appendNode(faultIndex, high, low) + 1;
-        if (2 * getNodeCount() > slots.length) {
-            slots = new int[2 * slots.length];
-            for (int node = 0; node < getNodeCount(); node++) {
-                slots[findSlot(getFaultIndex(node), getHigh(node), getLow(node))] = node + 1;
+        int hash = HashCommon.mix(HashCommon.mix(HashCommon.mix(faultIndex) + high) + low);
+        int mask = slots.length - 1;
+        int slot = hash & mask;
+        for (; slots[slot] != 0; slot = (slot + 1) & mask) {
+            int node = (int) slots[slot] - 1;
+            if ((int) (slots[slot] >> Integer.SIZE) == hash
+                    && getLow(node) == low
+                    && getHigh(node) == high
+                    && getFaultIndex(node) == faultIndex) {
+                return node;
             }
         }
-        return getNodeCount() - 1;
+
+        int node = appendNode(faultIndex, high, low);
+        slots[slot] = (long) hash << Integer.SIZE | (node + 1);
+        if (2 * getNodeCount() > slots.length) {
+            growSlots();
+        }
+        return node;
     }
 
     /** Adds a node that the table lacks, without the cost of indexing it. {@link #internNode} does not find such a node. */
@@ -98,17 +108,19 @@ final class NodeTable {
         return getLabels(node).stream().anyMatch(filter);
     }
 
-    private int findSlot(int faultIndex, int high, int low) {
+    private void growSlots() {
+        long[] entries = slots;
+        slots = new long[2 * entries.length];
         int mask = slots.length - 1;
-        int slot = HashCommon.mix(HashCommon.mix(HashCommon.mix(faultIndex) + high) + low) & mask;
-        while (slots[slot] != 0) {
-            int node = slots[slot] - 1;
-            if (getLow(node) == low && getHigh(node) == high && getFaultIndex(node) == faultIndex) {
-                break;
+        for (long entry : entries) {
+            if (entry != 0) {
+                int slot = (int) (entry >> Integer.SIZE) & mask;
+                while (slots[slot] != 0) {
+                    slot = (slot + 1) & mask;
+                }
+                slots[slot] = entry;
             }
-            slot = (slot + 1) & mask;
         }
-        return slot;
     }
 
     int getNodeCount() {
