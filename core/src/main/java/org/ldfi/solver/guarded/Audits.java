@@ -1,19 +1,43 @@
 package org.ldfi.solver.guarded;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
 import org.ldfi.solver.AuditExtension;
+import org.ldfi.solver.Purpose;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.StrategyContext;
+import org.ldfi.solver.guarded.proto.JobAnswer;
+import org.ldfi.solver.guarded.proto.ProposedRun;
 
 /** Opens the audit of each size, and tracks its runs. Each method's {@code determinedSize} is the largest size in which no set reaches a hypothesis. */
 final class Audits {
+    /** An audit may have a million runs, each of which takes a kilobyte once it is requested. So only about this many are at once. */
+    private static final int MIN_WINDOW_SIZE = 4096;
+
+    private static final int WINDOW_SIZE_PER_WORKER = 16;
+    private static final int RUNS_PER_BLOCK = 1024;
+
+    /** Runs that are not requested yet, as an encoded {@link JobAnswer} whose runs hold indexes into {@code faults}. */
+    private record Block(ByteString runs, List<Fault> faults, int size, int priority, int round) {}
+
     private final SearchOptions options;
     private final StrategyContext context;
     private final OpenQuestions questions;
     private final Map<Experiment, Integer> sizesByRun = new HashMap<>();
+    private final Queue<Block> blocks = new ArrayDeque<>();
+
+    /** For each size that has any, the number of its entries in {@link #sizesByRun} and {@link #blocks}. */
+    private final NavigableMap<Integer, Integer> openCountsBySize = new TreeMap<>();
 
     /** The sizes whose early audit found too few sets that derive success. They are audited again once they are determined. */
     private final BitSet shortSizes = new BitSet();
@@ -30,10 +54,7 @@ final class Audits {
     /** Returns the largest size up to which every audit has its results. */
     int getAuditedSize() {
         int size = Math.min(openedSize, questions.getSmallestAuditSize() - 1);
-        for (int runSize : sizesByRun.values()) {
-            size = Math.min(size, runSize - 1);
-        }
-        return size;
+        return openCountsBySize.isEmpty() ? size : Math.min(size, openCountsBySize.firstKey() - 1);
     }
 
     /** Opens the audits up to {@code size} that have not been opened. */
@@ -57,13 +78,55 @@ final class Audits {
         }
     }
 
-    void addRun(Experiment experiment, int size) {
-        sizesByRun.merge(experiment, size, Math::min);
+    /** Requests the runs of an {@code answer} to the audit of {@code size}, as the window has room for them. */
+    void addRuns(JobAnswer answer, int size, int priority, int round) {
+        List<Fault> faults = answer.getFaultIdsList().stream().map(Fault::parse).toList();
+        for (int offset = 0; offset < answer.getRunsCount(); offset += RUNS_PER_BLOCK) {
+            List<ProposedRun> runs =
+                    answer.getRunsList().subList(offset, Math.min(answer.getRunsCount(), offset + RUNS_PER_BLOCK));
+            blocks.add(new Block(
+                    JobAnswer.newBuilder().addAllRuns(runs).build().toByteString(), faults, size, priority, round));
+            addOpenCount(size, 1);
+        }
+        requestRuns();
     }
 
     /** Records that {@code experiment} has a result, and returns whether an audit has waited for it. */
     boolean removeRun(Experiment experiment) {
-        return sizesByRun.remove(experiment) != null;
+        Integer size = sizesByRun.remove(experiment);
+        if (size != null) {
+            addOpenCount(size, -1);
+            requestRuns();
+        }
+        return size != null;
+    }
+
+    private void requestRuns() {
+        int windowSize = Math.max(MIN_WINDOW_SIZE, WINDOW_SIZE_PER_WORKER * options.workerCount());
+        while (!blocks.isEmpty() && sizesByRun.size() < windowSize) {
+            Block block = blocks.remove();
+            addOpenCount(block.size(), -1);
+            for (ProposedRun proposed :
+                    SolverCodec.parseMessage(JobAnswer.parser(), block.runs()).getRunsList()) {
+                requestRun(FailureReporter.decodeExperiment(proposed, block.faults(), options), block);
+            }
+        }
+    }
+
+    private void requestRun(Experiment experiment, Block block) {
+        if (context.getJudgement(experiment) != null) {
+            return;
+        }
+        Integer formerSize = sizesByRun.get(experiment);
+        if (formerSize != null) {
+            addOpenCount(formerSize, -1);
+        }
+        addOpenCount(sizesByRun.merge(experiment, block.size(), Math::min), 1);
+        context.requestExperiment(experiment, Purpose.AUDIT, block.priority(), block.round());
+    }
+
+    private void addOpenCount(int size, int difference) {
+        openCountsBySize.merge(size, difference, (count, added) -> count + added == 0 ? null : count + added);
     }
 
     private void openAudit(int size, int determinedSize) {

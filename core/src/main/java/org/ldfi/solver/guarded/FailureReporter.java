@@ -21,6 +21,7 @@ import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.StrategyContext;
 import org.ldfi.solver.guarded.proto.IncompleteSet;
 import org.ldfi.solver.guarded.proto.JobAnswer;
+import org.ldfi.solver.guarded.proto.ProposedRun;
 import org.ldfi.solver.guarded.proto.SmallerSetsDelta;
 
 /** Reports the failing sets of finished enumerations. The search ignores a set that is reported again. */
@@ -97,6 +98,13 @@ final class FailureReporter {
         hasReports = false;
         smallerDiagrams.clear();
         unpublishedDelta = SmallerSetsDelta.newBuilder().setClearsSets(true);
+    }
+
+    static Experiment decodeExperiment(ProposedRun run, List<Fault> faults, SearchOptions options) {
+        return new Experiment(
+                run.getSeed(),
+                options.requests().get(run.getRequestIndex()),
+                decodeFaults(faults, run.getFaultsList()));
     }
 
     static FaultSet decodeFaults(List<Fault> faults, List<Integer> indexes) {

@@ -528,6 +528,10 @@ public final class GuardedStrategy implements Strategy {
     }
 
     private void requestProposedRuns(Question question, JobAnswer answer) {
+        if (question instanceof Question.Audit) {
+            audits.addRuns(answer, question.size(), planner.getAuditPriority(question.size()), runs.getNumber());
+            return;
+        }
         if (question instanceof Question.Gather
                 || question instanceof Question.Plan
                 || question instanceof Question.Listing) {
@@ -535,10 +539,7 @@ public final class GuardedStrategy implements Strategy {
         }
         List<Fault> faults = answer.getFaultIdsList().stream().map(Fault::parse).toList();
         for (ProposedRun proposed : answer.getRunsList()) {
-            Experiment experiment = new Experiment(
-                    proposed.getSeed(),
-                    options.requests().get(proposed.getRequestIndex()),
-                    FailureReporter.decodeFaults(faults, proposed.getFaultsList()));
+            Experiment experiment = FailureReporter.decodeExperiment(proposed, faults, options);
             if (context.getJudgement(experiment) != null) {
                 continue;
             }
@@ -546,12 +547,6 @@ public final class GuardedStrategy implements Strategy {
                     experiment,
                     proposed.getPacked() ? Purpose.PACK : Purpose.CANDIDATE,
                     Math.min(proposed.getSize(), options.maxFaults() + 1));
-            if (question instanceof Question.Audit) {
-                audits.addRun(experiment, question.size());
-                context.requestExperiment(
-                        experiment, Purpose.AUDIT, planner.getAuditPriority(question.size()), runs.getNumber());
-                continue;
-            }
             witnesses.recordRun(proposed);
             if (proposed.getIsDeferrable()) {
                 runs.deferRun(run);
