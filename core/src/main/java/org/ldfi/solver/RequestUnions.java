@@ -2,7 +2,6 @@ package org.ldfi.solver;
 
 import java.util.BitSet;
 import java.util.IdentityHashMap;
-import java.util.Map;
 
 /** Unites sets of requests that are never modified, so that the findings with equal operands share one result. */
 final class RequestUnions {
@@ -10,7 +9,7 @@ final class RequestUnions {
         static final Requests NONE = new Requests(new BitSet(), 0);
     }
 
-    private final Map<BitSet, Map<BitSet, Requests>> unionsByOperands = new IdentityHashMap<>();
+    private final IdentityHashMap<BitSet, IdentityHashMap<BitSet, Requests>> unionsByOperands = new IdentityHashMap<>();
 
     Requests uniteRequests(Requests known, BitSet added) {
         return unionsByOperands

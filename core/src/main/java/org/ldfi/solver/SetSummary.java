@@ -32,7 +32,7 @@ public final class SetSummary {
     int addSets(FailingSetDiagram sets, SearchOptions options, int sampleCount) {
         FindingGroup.SampleCounter counter = new FindingGroup.SampleCounter(groupsById.values());
         // The labels of a diagram share their bit sets. Findings with the same ones share the union.
-        Map<BitSet, Integer> indexesByRequests = new IdentityHashMap<>();
+        IdentityHashMap<BitSet, Integer> indexesByRequests = new IdentityHashMap<>();
         List<BitSet> requestSets = new ArrayList<>();
         Map<FindingGroup, BitSet> indexesByGroup = new LinkedHashMap<>();
         int[] minSize = {Integer.MAX_VALUE};

@@ -29,7 +29,6 @@ import org.ldfi.campaign.proto.ChunkReply;
 import org.ldfi.campaign.proto.ChunkRequest;
 import org.ldfi.campaign.proto.ClusterStatus;
 import org.ldfi.campaign.proto.ClusterStatusRequest;
-import org.ldfi.campaign.proto.Command;
 import org.ldfi.campaign.proto.DefinitionRequest;
 import org.ldfi.campaign.proto.DriverHeartbeat;
 import org.ldfi.campaign.proto.DriverHeartbeatReply;
@@ -101,7 +100,9 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
     }
 
     private PreparedSearches prepareSearches(long term, LogEntry entry) {
-        if (!entry.hasChunk() && entry.getCommandsList().stream().noneMatch(Command::hasSubmission)) {
+        if (!entry.hasChunk()
+                && entry.getCommandsList().stream()
+                        .noneMatch(command -> command.hasSubmission() || command.hasReplayCampaignId())) {
             return PreparedSearches.NONE;
         }
         List<CampaignDefinition> definitions;

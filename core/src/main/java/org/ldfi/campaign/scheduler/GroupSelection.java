@@ -2,9 +2,11 @@ package org.ldfi.campaign.scheduler;
 
 import java.util.Collection;
 import java.util.List;
+import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.GroupRecord;
 import org.ldfi.campaign.proto.ListReply;
 import org.ldfi.campaign.proto.ListRequest;
+import org.ldfi.campaign.state.Campaign;
 import org.ldfi.campaign.state.CampaignGroup;
 import org.ldfi.campaign.state.CampaignStateMachine;
 
@@ -42,8 +44,22 @@ record GroupSelection(CampaignStateMachine state, ListRequest request) {
         groups.stream()
                 .flatMap(group -> group.listCampaignIds().stream())
                 .sorted()
-                .forEach(id -> reply.addCampaigns(state.getCampaign(id).getRecordedSummary(timeMs)));
+                .forEach(id -> reply.addCampaigns(getRecordedSummary(state.getCampaign(id), timeMs)));
         return reply.build();
+    }
+
+    /** Returns a summary that shows no end before its record is logged. */
+    private static CampaignSummary getRecordedSummary(Campaign campaign, long timeMs) {
+        CampaignSummary.Builder summary = campaign.getStatus(timeMs).getSummaryBuilder();
+        if (campaign.isEndPending()) {
+            summary.clearVerdict()
+                    .clearStopReason()
+                    .clearStopMessage()
+                    .clearCompleteUpTo()
+                    .clearHasEmptyScope()
+                    .clearRetractedVerdict();
+        }
+        return summary.build();
     }
 
     private Collection<CampaignGroup> selectGroups() {

@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.CoverageCodec;
@@ -199,20 +200,6 @@ public final class Campaign {
         return status.setRevision(2 * record.getEndCount() + (running == null ? 0 : 1));
     }
 
-    /** Returns the summary, which shows no end before its record is logged. */
-    public CampaignSummary getRecordedSummary(long timeMs) {
-        CampaignSummary.Builder stated = getStatus(timeMs).getSummaryBuilder();
-        if (isEndPending()) {
-            stated.clearVerdict()
-                    .clearStopReason()
-                    .clearStopMessage()
-                    .clearCompleteUpTo()
-                    .clearHasEmptyScope()
-                    .clearRetractedVerdict();
-        }
-        return stated.build();
-    }
-
     public ExportReply readPage(ExportSection section, long offset) {
         return SearchViews.readPage(data, running == null ? null : running.search(), record, section, offset);
     }
@@ -388,7 +375,21 @@ public final class Campaign {
                 && (replay == null || !replay.isFinished());
     }
 
-    void replayPart() {
+    /** Returns the definition of an ended campaign whose replay can start from one of the {@link PreparedSearches}, and has not yet. */
+    Optional<CampaignDefinition> findUnpreparedDefinition() {
+        return running == null && replay == null && hasCurrentSearch() && record.getInheritedExperimentCount() == 0
+                ? Optional.of(data.readDefinition())
+                : Optional.empty();
+    }
+
+    void adoptSearch(PreparedSearches searches) {
+        if (!searches.isEmpty()) {
+            findUnpreparedDefinition().map(searches::takeSearch).ifPresent(search -> replay = data.startReplay(search));
+        }
+    }
+
+    void replayPart(PreparedSearches searches) {
+        adoptSearch(searches);
         if (running == null && hasCurrentSearch()) {
             getReplay().applyPart();
         }

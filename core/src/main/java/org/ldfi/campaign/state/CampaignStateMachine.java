@@ -128,11 +128,24 @@ public final class CampaignStateMachine {
         return whole == null
                 ? List.of()
                 : whole.getCommandsList().stream()
-                        .filter(Command::hasSubmission)
-                        .map(command -> Submissions.upgradeDefinition(
-                                command.getSubmission().getRequest().getDefinition()))
-                        .filter(definition -> findCampaign(definition).isEmpty())
+                        .flatMap(command -> findDefinitionToPrepare(command).stream())
                         .toList();
+    }
+
+    private Optional<CampaignDefinition> findDefinitionToPrepare(Command command) {
+        if (!command.hasSubmission()) {
+            return Optional.ofNullable(campaignsById.get(command.getReplayCampaignId()))
+                    .flatMap(Campaign::findUnpreparedDefinition);
+        }
+        SubmitRequest request = command.getSubmission().getRequest();
+        Campaign campaign = findCampaign(request.getDefinition()).orElse(null);
+        if (campaign == null) {
+            return Optional.of(Submissions.upgradeDefinition(request.getDefinition()));
+        }
+        Step step = new Step(appliedIndex + 1, timeMs, SearchVersion.CURRENT, FORMAT_VERSION);
+        return groups.requestsResume(request, campaign) && campaign.canResume(request.getDefinition(), step)
+                ? campaign.findUnpreparedDefinition()
+                : Optional.empty();
     }
 
     public long getAppliedIndex() {
@@ -272,7 +285,7 @@ public final class CampaignStateMachine {
             case WORKER_CHANGE -> membership.applyWorkerChange(command.getWorkerChange(), step.timeMs());
             case MEMBERSHIP_CHANGE -> membership.applyRequest(command.getMembershipChange());
             case REPLAY_CAMPAIGN_ID ->
-                getCampaign(command.getReplayCampaignId()).replayPart();
+                getCampaign(command.getReplayCampaignId()).replayPart(searches);
             case END_PART ->
                 putCampaign(getCampaign(command.getEndPart().getCampaignId()).applyEndPart(command.getEndPart(), step));
             case DELAYED_TASK -> {
@@ -330,6 +343,7 @@ public final class CampaignStateMachine {
             if (step.hasEndRecords() && !campaign.isOpen(step) && campaign.canResume(definition, step)) {
                 checkCampaignLimit(step);
             }
+            campaign.adoptSearch(searches);
             campaign.resumeCampaign(definition, step);
         } else {
             campaign.checkVersion(definition);

@@ -9,7 +9,7 @@ import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.solver.Search;
 
 /**
- * The searches of the campaigns that one entry creates. Indexing 100,000 requests takes as long as a poll's interval, so a
+ * The searches of the campaigns that one entry creates or resumes. Indexing 100,000 requests takes as long as a poll's interval, so a
  * coordinator does it before it takes its lock. It is a cache: the entry has the same effect without it.
  */
 public final class PreparedSearches {
@@ -25,8 +25,12 @@ public final class PreparedSearches {
         }
     }
 
+    boolean isEmpty() {
+        return searchesByDefinition.isEmpty();
+    }
+
     @Nullable
     Search takeSearch(CampaignDefinition definition) {
-        return searchesByDefinition.isEmpty() ? null : searchesByDefinition.remove(definition);
+        return isEmpty() ? null : searchesByDefinition.remove(definition);
     }
 }

@@ -153,6 +153,42 @@ class EntryCostTest {
     }
 
     @Test
+    void aLargeAuditRequestsItsRunsAsTheyFinish() {
+        Scale scale = new Scale(4, 8, 1, 1, 0, SearchOptions.Mode.GUARDED, 1);
+        SearchOptions options = new OptionsBuilder(scale.createOptions().requests(), 3)
+                .setWorkerCount(4)
+                .setAuditCount(8_000)
+                .build();
+        ReplicaDriver driver = new ReplicaDriver(1);
+        long campaignId = driver.submitCampaign("large", options, scale.createTarget(), 0);
+
+        while (driver.getCampaign(campaignId).isRunning()) {
+            assertThat(driver.getCampaign(campaignId).getSearch().getOpenTasks().size())
+                    .isLessThan(6_000);
+            driver.advanceCampaign(campaignId);
+        }
+
+        CampaignSummary summary = driver.getCampaign(campaignId).getStatus(0).getSummary();
+        assertThat(summary.getStopReason()).isEqualTo(StopReason.STOP_REASON_COMPLETE);
+        assertThat(summary.getExperimentCount()).isGreaterThan(7_000);
+    }
+
+    @Test
+    void aResumeIndexesItsRequestsBeforeItsEntryIsApplied() {
+        Scale scale = new Scale(1, 1, 1, 40_000, 0, SearchOptions.Mode.GUARDED, 1);
+        ReplicaDriver driver = new ReplicaDriver(1);
+        driver.stopCampaign(
+                driver.submitCampaign("large", scale.createOptions(), scale.createTarget(), 0),
+                StopReason.STOP_REASON_CANCELLED);
+        driver.allocationListener =
+                (command, byteCount) -> assertThat(byteCount).isLessThan(200L * scale.requestCount());
+
+        long campaignId = driver.submitCampaign("large", scale.createOptions(), scale.createTarget(), 0);
+
+        assertThat(driver.getCampaign(campaignId).isRunning()).isTrue();
+    }
+
+    @Test
     void aSelectionThatIsTooLargeEndsItsCampaignWithItsResults() {
         Scale scale = new Scale(3, 40, 20, 1, 0, SearchOptions.Mode.GUARDED, 1_000_000);
         ReplicaDriver driver = new ReplicaDriver(1);

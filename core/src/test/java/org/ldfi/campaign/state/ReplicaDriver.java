@@ -51,7 +51,7 @@ final class ReplicaDriver {
 
     final List<CampaignStateMachine> replicas = new ArrayList<>();
 
-    /** Receives each command with the bytes that the first replica allocated to apply it. */
+    /** Receives each command with the bytes that the first replica allocated to apply it, which a coordinator does under its lock. */
     BiConsumer<Command, Long> allocationListener = (command, byteCount) -> {};
 
     private final Map<Long, Target> targetsById = new HashMap<>();
@@ -147,8 +147,10 @@ final class ReplicaDriver {
                 .setTimeMs(100 * ++index)
                 .addCommands(command)
                 .build();
+        // Only the first replica prepares searches, which must change nothing.
+        PreparedSearches searches = new PreparedSearches(replicas.get(0).listNewDefinitions(1, entry));
         long startByteCount = THREADS.getCurrentThreadAllocatedBytes();
-        Message outcome = replicas.get(0).applyEntry(index, 1, entry).get(0);
+        Message outcome = replicas.get(0).applyEntry(index, 1, entry, searches).get(0);
         allocationListener.accept(entry.getCommands(0), THREADS.getCurrentThreadAllocatedBytes() - startByteCount);
         replicas.stream().skip(1).forEach(replica -> replica.applyEntry(index, 1, entry));
         return outcome;
