@@ -162,6 +162,18 @@ class PartChainTest {
     }
 
     @Test
+    void directoryOfAPartReadsTheLogOfItsOwnCampaignOnly() throws IOException {
+        runNight("monday");
+        deleteResults(monday);
+        Files.writeString(directory.resolve("parts.json"), "[\"another program's file\"]");
+
+        assertThat(runLdfi("fault-sets", monday.resolve("parts/play.dependencies"))
+                        .out())
+                .isEqualTo("outage:drm\n");
+        runNight("nights/tuesday", "--flow=play").assertExitCode(ExitCode.FINDINGS);
+    }
+
+    @Test
     void reportAfterAKillKeepsTheBaselineAndTheAcceptances() throws IOException {
         runNight("monday");
         String acceptedOption = acceptFinding();

@@ -312,7 +312,10 @@ public final class ReportOptions {
         AtomicFiles.write(
                 path.resolve(HtmlReport.FILE_NAME),
                 output -> HtmlReport.write(
-                        report, dependencies, PartsDirectory.findParent(path).isPresent(), output));
+                        report,
+                        dependencies,
+                        PartsDirectory.findParentPath(path).isPresent(),
+                        output));
         AtomicFiles.write(path.resolve(JUnitReport.FILE_NAME), output -> JUnitReport.write(report, output));
         AtomicFiles.write(path.resolve(MarkdownReport.FILE_NAME), output -> MarkdownReport.write(report, output));
         return report;

@@ -35,8 +35,17 @@ public record PartsDirectory(Path path, PartsManifest manifest) {
 
     /** Returns the campaign of which {@code partPath} is the directory of a part, if there is one. */
     public static Optional<PartsDirectory> findParent(Path partPath) {
-        Path parentPath = partPath.resolve("../..").normalize();
-        return find(parentPath).filter(parent -> parent.findPart(partPath).isPresent());
+        return findParentPath(partPath)
+                .flatMap(PartsDirectory::find)
+                .filter(parent -> parent.findPart(partPath).isPresent());
+    }
+
+    /** Returns the directory with a manifest in whose {@code parts} the directory {@code partPath} is. It reads no file. */
+    public static Optional<Path> findParentPath(Path partPath) {
+        return Optional.ofNullable(partPath.toAbsolutePath().normalize().getParent())
+                .filter(parts -> parts.endsWith(PARTS_DIRECTORY))
+                .map(Path::getParent)
+                .filter(parent -> Files.isRegularFile(parent.resolve(MANIFEST_FILE)));
     }
 
     public Optional<PartsManifest.Part> findPart(Path partPath) {
