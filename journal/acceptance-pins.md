@@ -26,3 +26,5 @@ were rejected by reasoning, and have no numbers.
 
 **What stays.** An attribute that selects a key is taken for data if its request was not sampled when the pin was written. Keys without a colon have no statement. Calls are compared in two
 traces for each finding. Renaming a called service makes an accepted finding `worse`. The rules for the ids of releases before 0.4.0 stay, since their baselines name calls differently.
+
+acceptance-decision.md has the later comparison of counts, and the decision that replaced the rules.
