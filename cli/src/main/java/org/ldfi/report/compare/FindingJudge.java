@@ -132,7 +132,7 @@ public final class FindingJudge {
     }
 
     /**
-     * The profiles of the finding's own part decide. Without any, those of every other part must have its symptoms. A part has several
+     * The profiles of the finding's own part and id decide. Without any, those of every other part must have its symptoms. A part has several
      * if the finding was accepted again, and one of them suffices.
      */
     Decision compareProfiles(FindingRecord finding, Reference reference) {
@@ -144,10 +144,9 @@ public final class FindingJudge {
         SymptomComparer comparer = new SymptomComparer(finding, profiles, runs, reference.isPin());
         Map<FindingProfile, Decision> decisions = new LinkedHashMap<>();
         knownProfiles.forEach(known -> decisions.computeIfAbsent(known, comparer::compareSymptoms));
-        List<FindingProfile> ofOwnPart = knownProfiles.stream()
-                .filter(known -> known.hasSamePart(profiles.createProfile(finding)))
-                .toList();
-        List<FindingProfile> deciding = ofOwnPart.isEmpty() ? knownProfiles : ofOwnPart;
+        List<FindingProfile> deciding = preferProfiles(
+                preferProfiles(knownProfiles, known -> known.hasSamePart(profiles.createProfile(finding))),
+                known -> known.id().equals(finding.id()));
         Decision decision = Decision.COVERED;
         for (List<FindingProfile> ofOnePart : groupByPart(deciding)) {
             decision = decision.combineWith(ofOnePart.stream()
@@ -175,6 +174,13 @@ public final class FindingJudge {
             }
         }
         return decision;
+    }
+
+    /** Returns those of {@code candidates} that {@code isPreferred} accepts, or all if it accepts none. */
+    private static List<FindingProfile> preferProfiles(
+            List<FindingProfile> candidates, Predicate<FindingProfile> isPreferred) {
+        List<FindingProfile> preferred = candidates.stream().filter(isPreferred).toList();
+        return preferred.isEmpty() ? candidates : preferred;
     }
 
     private static Collection<List<FindingProfile>> groupByPart(List<FindingProfile> knownProfiles) {

@@ -20,6 +20,8 @@ import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.emulator.Emulator;
+import org.ldfi.mesh.generator.CounterMeshGenerator;
+import org.ldfi.mesh.generator.HostileMeshGenerator;
 import org.ldfi.meshfile.MeshFile;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultFilter;
@@ -30,6 +32,7 @@ import org.ldfi.model.Request;
 import org.ldfi.model.TargetException;
 import org.ldfi.oracle.ExhaustiveSearch;
 import org.ldfi.report.problem.ProblemFile;
+import org.ldfi.report.store.StoreJson;
 
 /**
  * Accepts everything on a generated mesh. Unchanged nights must exit with 0. After a mutation, the exhaustive search and single runs
@@ -94,6 +97,25 @@ class GeneratedAcceptancesTest {
             acceptEverything(nights, changed.path(), random);
             assertNight(runNight(nights, shop.formatMesh(), changed, random), ExitCode.OK);
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void unchangedMeshWithEveryFeatureStaysAccepted(long seed, @TempDir Path root) {
+        Mesh mesh = seed % 2 == 0 ? HostileMeshGenerator.generateMesh(seed) : CounterMeshGenerator.generateMesh(seed);
+        String text = MeshFile.formatYaml(mesh);
+        String evidence = seed % 4 < 2 ? "--evidence=structured" : "--evidence=plain";
+        Nights nights = new Nights(root);
+        Run monday = nights.runMesh(text, "--max-faults=2", evidence, "--workers=1");
+        nights.acceptFindings(monday.path());
+        List<String> requests = new ArrayList<>(mesh.requests().stream()
+                .map(StoreJson.MAPPER::writeValueAsString)
+                .toList());
+        Collections.reverse(requests);
+        String sample = nights.createRequestsOption(requests.toArray(String[]::new));
+
+        assertNight(nights.runMesh(text, "--max-faults=2", evidence, sample, "--workers=6"), ExitCode.OK);
+        assertNight(nights.runMesh(text, "--max-faults=2", evidence, sample, "--baseline", monday.path()), ExitCode.OK);
     }
 
     /** Runs with any workers, order of requests and users, with or without a warm start. */
