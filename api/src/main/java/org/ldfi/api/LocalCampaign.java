@@ -21,6 +21,7 @@ import org.ldfi.cluster.embedded.EmbeddedCluster;
 import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.CampaignContext;
 import org.ldfi.model.FaultFilter;
+import org.ldfi.model.InputException;
 import org.ldfi.model.Request;
 import org.ldfi.model.Target;
 import org.ldfi.solver.Finding;
@@ -100,6 +101,9 @@ public final class LocalCampaign {
 
     /** Sets how many predicted fault sets run before a verdict, as a check of the predictions. The default is 100. */
     public LocalCampaign setAuditCount(int count) {
+        if (count < 0) {
+            throw new InputException("auditCount is " + count + "; expected at least 0");
+        }
         auditCount = count;
         return this;
     }

@@ -2,6 +2,7 @@ package org.ldfi.junit;
 
 import java.lang.reflect.Method;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.extension.ExtensionConfigurationException;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ParameterContext;
@@ -23,6 +24,14 @@ final class LdfiExtension implements ParameterResolver, InvocationInterceptor {
     @Override
     public @Nullable Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
         return null;
+    }
+
+    @Override
+    public void interceptTestTemplateMethod(
+            Invocation<Void> invocation, ReflectiveInvocationContext<Method> call, ExtensionContext context) {
+        throw new ExtensionConfigurationException(
+                "@LdfiTest cannot be combined with a test template such as"
+                        + " @ParameterizedTest or @RepeatedTest; use its attributes 'requests' and 'seeds', or @ParameterizedClass");
     }
 
     @Override

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class BranchFuture implements Future<String> {
     private final CallContext context;
     private final Handler branch;
-    private @Nullable String result;
+    private @Nullable SpanNode result;
     private boolean hasTimedOut;
 
     BranchFuture(CallContext context, Handler branch) {
@@ -21,13 +21,14 @@ final class BranchFuture implements Future<String> {
 
     @Override
     public String get() throws ExecutionException {
-        return checkResponse(awaitResult(() -> context.runParallel(branch).get(0)));
+        return checkResponse(
+                awaitResult(() -> context.runParallelStage(true, branch).get(0)));
     }
 
     @Override
     public String get(long timeout, TimeUnit unit) throws ExecutionException, TimeoutException {
-        String response = awaitResult(() -> context.runDeadlineStage(unit.toMillis(timeout), branch));
-        if (response.equals("timeout")) {
+        SpanNode response = awaitResult(() -> context.runDeadlineStage(unit.toMillis(timeout), branch, true));
+        if (response.result.equals("timeout")) {
             hasTimedOut = true;
             throw new TimeoutException();
         }
@@ -51,7 +52,7 @@ final class BranchFuture implements Future<String> {
         return true;
     }
 
-    private String awaitResult(Supplier<String> stage) {
+    private SpanNode awaitResult(Supplier<SpanNode> stage) {
         if (result == null) {
             context.hasPendingBranch = false;
             result = stage.get();
@@ -61,9 +62,12 @@ final class BranchFuture implements Future<String> {
         return result;
     }
 
-    private static String checkResponse(String response) throws ExecutionException {
+    private static String checkResponse(SpanNode response) throws ExecutionException {
+        if (response.failure != null) {
+            throw new ExecutionException(response.failure);
+        }
         try {
-            return CallContext.checkResult(response);
+            return CallContext.checkResult(response.result);
         } catch (CallFailedException e) {
             throw new ExecutionException(e);
         }

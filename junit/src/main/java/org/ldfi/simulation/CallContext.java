@@ -2,12 +2,15 @@ package org.ldfi.simulation;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.SpanKind;
@@ -18,6 +21,17 @@ import org.ldfi.simulation.Timeline.Step;
 /** What one invocation of a {@link Handler} can do. Time is virtual, and no method blocks. Only that invocation may use it, on its own thread. */
 public final class CallContext {
     private static final Set<String> FAILED_RESULTS = Set.of("error", "timeout", "unavailable");
+    /** About 139 years. Sums of such durations do not overflow. */
+    private static final long MAX_DURATION_MS = 1L << 42;
+
+    private static final long MAX_TIME_MS = 1L << 60;
+    private static final int MAX_CLOCK_READ_COUNT = 1_000_000;
+
+    final Set<AssertionError> thrownAssertions = new HashSet<>();
+
+    /** The first assertion that has failed in this invocation, even if its error was caught. */
+    @Nullable
+    AssertionError failedAssertion;
 
     /** Whether {@link #startBranch} has returned a future for which the handler has not waited yet. */
     boolean hasPendingBranch;
@@ -26,10 +40,12 @@ public final class CallContext {
     private final SimulationRun run;
     private final Position position;
     private final Map<String, Integer> countsByName = new HashMap<>();
+    /** The services that this invocation, or a branch of it, has called before it saw any result. Its behaviour determines them. */
+    private final Set<String> initialServices = new HashSet<>();
+
     private final Step step;
+    private int clockReadCount;
     private int stepCount;
-    /** The stages in which a branch has failed. The next branch may be their retry. */
-    private int failedBranchStageCount;
     /** A hash of the input and of all that the handler has seen. */
     private long historyHash;
 
@@ -42,7 +58,7 @@ public final class CallContext {
      * @param replicaSuffix tells the replicas apart in the evidence, if each has its own objects
      * @param pathPrefix the path of the enclosing attempt with a slash, or empty in the client
      * @param branchSuffix makes the names of a branch's attempts unique in its handler
-     * @param replicaOffset the replica of the first attempt to each service. {@code behaviour} determines it
+     * @param replicas belongs to this invocation alone
      */
     record Position(
             String service,
@@ -52,7 +68,7 @@ public final class CallContext {
             String replicaSuffix,
             String pathPrefix,
             String branchSuffix,
-            int replicaOffset) {}
+            ReplicaRotation replicas) {}
 
     CallContext(SimulationRun run, SpanNode span, Position position, Step step) {
         this.step = step;
@@ -74,31 +90,54 @@ public final class CallContext {
 
     /**
      * Makes one attempt, and returns the response. A handler's first attempt goes to replica 0, and each further one to the next.
-     * A branch starts one replica later for each earlier stage of branches that has failed.
+     * A branch continues that sequence, and a stage of branches that has failed counts as one attempt.
      *
      * @throws CallFailedException if it fails or takes longer than {@code timeoutMs}. A message takes 1 ms each way
      */
     public String call(String service, String input, long timeoutMs) {
         checkUse(timeoutMs >= 1, "timeoutMs must be at least 1");
+        checkUse(service != null && input != null, "the service and the input of a call must not be null");
         String callName = service + position.branchSuffix();
         int number = countName(callName);
         startStep("call-" + service + "-" + number);
+        int replica = position.replicas().getNextNumber(service);
+        if (span.children.isEmpty()) {
+            initialServices.add(service);
+        }
         SpanNode attempt = run.performAttempt(
-                new SimulationRun.Attempt(service, input, callName + "@" + number, number, position, timeoutMs),
+                new SimulationRun.Attempt(
+                        service, input, callName + "@" + number, replica, position, limitDurationMs(timeoutMs)),
                 span.endMs,
                 span.stageCount);
+        position.replicas().recordAttempt(service, FAILED_RESULTS.contains(attempt.result));
         return checkResult(addStage(List.of(attempt)).get(0));
     }
 
     /** Starts all {@code branches} at once, waits for the last, and returns their responses, including {@code error}. */
     public List<String> runParallel(Handler... branches) {
+        return runParallelStage(false, branches).stream()
+                .map(child -> child.result)
+                .toList();
+    }
+
+    /** With {@code exposesFailure}, this handler gets the exceptions of the branches. */
+    List<SpanNode> runParallelStage(boolean exposesFailure, Handler... branches) {
         checkUse(branches.length > 0, "runParallel needs a branch");
         String name = "parallel" + countName("(parallel)");
         List<SpanNode> spans = new ArrayList<>();
+        Set<String> services = new HashSet<>();
         for (Handler branch : branches) {
-            spans.add(runBranch(name + "-" + spans.size(), branch, span.stageCount, hasSteps()));
+            SpanNode child = createBranchSpan(name + "-" + spans.size(), span.stageCount);
+            if (hasSteps()) {
+                crashBeforeStep(child);
+            }
+            if (!child.isTruncated()) {
+                services.addAll(runBranch(child, branch, exposesFailure));
+            }
+            spans.add(child);
         }
-        return addBranchStage(spans);
+        addBranchStage(spans, services);
+        return spans;
     }
 
     /**
@@ -107,12 +146,12 @@ public final class CallContext {
      * @throws CallFailedException if it fails or takes longer than {@code timeoutMs}. It is not cancelled
      */
     public String runWithDeadline(long timeoutMs, Handler branch) {
-        return checkResult(runDeadlineStage(timeoutMs, branch));
+        return checkResult(runDeadlineStage(timeoutMs, branch, false).result);
     }
 
     /**
      * Starts {@code branch} for code that expects a future, such as a {@code TimeLimiter}. The handler's next step must be {@code get} on it,
-     * whose timeout is virtual. If the branch fails, the cause of the exception is a {@link CallFailedException}.
+     * whose timeout is virtual. If the branch throws, that is the cause of the exception, as with any future.
      */
     public Future<String> startBranch(Handler branch) {
         checkUse(true, "");
@@ -120,31 +159,54 @@ public final class CallContext {
         return new BranchFuture(this, branch);
     }
 
-    String runDeadlineStage(long timeoutMs, Handler branch) {
+    SpanNode runDeadlineStage(long timeoutMs, Handler branch, boolean exposesFailure) {
         checkUse(timeoutMs >= 1, "timeoutMs must be at least 1");
         String name = "deadline" + countName("(deadline)");
         startStep("start-" + name);
-        SpanNode deadline = new SpanNode(name, new SpanKind.Deadline(timeoutMs), span.endMs, span.stageCount);
-        deadline.setDeadlineChild(runBranch(deadline.name, branch, 0, false), timeoutMs);
-        return addBranchStage(List.of(deadline)).get(0);
+        long deadlineMs = limitDurationMs(timeoutMs);
+        SpanNode deadline = new SpanNode(name, new SpanKind.Deadline(deadlineMs), span.endMs, span.stageCount);
+        SpanNode child = createBranchSpan(name, 0);
+        Set<String> services = runBranch(child, branch, exposesFailure);
+        deadline.setDeadlineChild(child, deadlineMs);
+        addBranchStage(List.of(deadline), services);
+        return deadline;
     }
 
     /** Advances this handler's clock by {@code durationMs}. */
     public void sleep(long durationMs) {
         checkUse(durationMs >= 0, "durationMs must not be negative");
-        span.endMs += durationMs;
+        span.endMs += limitDurationMs(durationMs);
         checkInstance();
         resumeHandler("");
     }
 
-    void performBackoff(long durationMs) {
-        run.jitter.startBackoff(historyHash);
-        sleep(durationMs);
+    /** Code without a timeout passes {@code Long.MAX_VALUE}. */
+    static long limitDurationMs(long durationMs) {
+        return Math.min(durationMs, MAX_DURATION_MS);
+    }
+
+    /** Returns a number from 0 to 1 that depends on the seed and on all that this handler has seen. */
+    double drawJitter() {
+        if (run.breakerJitterPosition == null) {
+            resumeHandler("");
+        }
+        long jitterPosition = run.breakerJitterPosition == null ? historyHash : run.breakerJitterPosition;
+        return new SplittableRandom(31 * jitterPosition + run.experiment.seed()).nextDouble();
+    }
+
+    /** Returns the time to the code under test. The spans do not show what that code decides by it. */
+    long readClockMs() {
+        run.isStructured = false;
+        if (++clockReadCount > MAX_CLOCK_READ_COUNT) {
+            throw run.recordInvalidUse("a handler has read the clock " + MAX_CLOCK_READ_COUNT
+                    + " times, and virtual time passes only in calls and sleeps; sleep in the loop that waits");
+        }
+        return span.endMs;
     }
 
     /** Records a side effect, such as a charge, for {@link Simulation#assertAtMost}. */
     public void incrementCounter(String counter) {
-        checkUse(true, "");
+        checkUse(counter != null, "the counter must not be null");
         startStep("increment-" + countName("(increment)"));
         run.incrementCounter(counter);
         addLeaf("add", new SpanKind.CounterAdd(counter), "ok");
@@ -152,7 +214,9 @@ public final class CallContext {
 
     /** Returns whether the request's attribute {@code key} has one of {@code values}. */
     public boolean hasAttribute(String key, String... values) {
-        checkUse(values.length > 0, "hasAttribute needs a value");
+        checkUse(
+                key != null && values.length > 0 && Stream.of(values).allMatch(Objects::nonNull),
+                "hasAttribute needs a key and a value, and none may be null");
         SpanKind.AttributeTest test = new SpanKind.AttributeTest(key, List.of(values));
         boolean isMatch = test.matches(run.experiment.request());
         addLeaf("attribute", test, String.valueOf(isMatch));
@@ -170,6 +234,20 @@ public final class CallContext {
 
     void checkUse(boolean hasValidArguments, String message) {
         run.checkUse(this, hasValidArguments, message);
+        run.checkUse(this, span.endMs < MAX_TIME_MS, "the virtual clock has overflowed; limit the loop that sleeps");
+    }
+
+    SimulationRun getRun() {
+        return run;
+    }
+
+    long getTimeMs() {
+        return span.endMs;
+    }
+
+    /** Returns whether this is the client itself, and not a branch of it. */
+    boolean isClient() {
+        return position.instance().isEmpty() && position.branchSuffix().isEmpty();
     }
 
     String getInstance() {
@@ -183,7 +261,6 @@ public final class CallContext {
     /** The handler's code goes on, and has seen {@code result}. */
     void resumeHandler(String result) {
         historyHash = (historyHash + result.hashCode() + 1) * 0x9E37_79B9_7F4A_7C15L;
-        run.jitter.resumeHandler(historyHash);
     }
 
     /** Adds the point of a {@code crash-before} fault. That is an internal span directly under a service's handler. */
@@ -269,43 +346,53 @@ public final class CallContext {
         addStage(List.of(leaf));
     }
 
-    /** A branch may depend on all that this handler has seen. One with mutable captures may tell it more than its response. */
-    private SpanNode runBranch(String name, Handler branch, int branchStage, boolean isStep) {
-        run.isStructured &=
-                run.sharedObjects.attachBranch("/" + position.pathPrefix() + position.branchSuffix(), branch);
+    /** A branch may depend on all that this handler has seen. */
+    private SpanNode createBranchSpan(String name, int branchStage) {
+        return new SpanNode(
+                name,
+                new SpanKind.Internal(formatBranchBehaviour(name) + position.replicaSuffix(), false),
+                span.endMs,
+                branchStage);
+    }
+
+    private String formatBranchBehaviour(String name) {
         StringBuilder behaviour =
                 new StringBuilder(position.behaviour()).append('/').append(name);
         span.children.forEach(child ->
                 behaviour.append('/').append(child.result.length()).append(':').append(child.result));
-        SpanNode child = new SpanNode(
-                name, new SpanKind.Internal(behaviour + position.replicaSuffix(), false), span.endMs, branchStage);
-        if (isStep) {
-            crashBeforeStep(child);
-        }
-        if (child.isTruncated()) {
-            return child;
-        }
-        run.invokeHandler(
+        return behaviour.toString();
+    }
+
+    /** Returns the initial services of {@code branch}. One with mutable captures may tell this handler more than its response. */
+    private Set<String> runBranch(SpanNode child, Handler branch, boolean exposesFailure) {
+        run.isStructured = run.isStructured && run.sharedObjects.hasOnlyVisibleState(branch);
+        CallContext context = run.invokeHandler(
                 branch,
                 child,
                 new Position(
                         position.service(),
                         position.instance(),
                         position.input(),
-                        behaviour.toString(),
+                        formatBranchBehaviour(child.name),
                         position.replicaSuffix(),
                         position.pathPrefix(),
-                        position.branchSuffix() + "." + name,
-                        position.replicaOffset() + failedBranchStageCount));
-        return child;
+                        position.branchSuffix() + "." + child.name,
+                        position.replicas().createCopy()));
+        if (exposesFailure && child.failure != null) {
+            child.result += ": " + Failures.describeChain(child.failure);
+            run.isStructured &= !Failures.hasOwnFields(child.failure);
+        }
+        return context.initialServices;
     }
 
-    private List<String> addBranchStage(List<SpanNode> branches) {
-        List<String> results = addStage(branches);
-        if (results.stream().anyMatch(FAILED_RESULTS::contains)) {
-            failedBranchStageCount++;
+    private void addBranchStage(List<SpanNode> branches, Set<String> services) {
+        if (span.children.isEmpty()) {
+            initialServices.addAll(services);
         }
-        return results;
+        addStage(branches);
+        if (branches.stream().anyMatch(child -> child.failure != null || FAILED_RESULTS.contains(child.result))) {
+            position.replicas().recordFailedStage(services);
+        }
     }
 
     private List<String> addStage(List<SpanNode> children) {

@@ -3,7 +3,10 @@ package org.ldfi.simulation;
 import io.github.resilience4j.core.EventProcessor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -12,11 +15,13 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether a handler can keep state in the objects that it references. It does not see static fields. */
+/** Decides whether a handler can keep state in the objects that it references. {@link StateHooks} sees static fields and mocks. */
 final class Captures {
     /** After a mutable object, the traversal only looks for further shared objects, among this many. */
     private static final int MAX_VISITED_COUNT = 10_000;
@@ -31,7 +36,12 @@ final class Captures {
             Long.class,
             Float.class,
             Double.class,
+            BigDecimal.class,
+            BigInteger.class,
             Duration.class,
+            Instant.class,
+            Pattern.class,
+            UUID.class,
             Class.class);
     private static final Set<Class<?>> IMMUTABLE_COLLECTION_TYPES = Set.of(
             List.of().getClass(),
@@ -40,11 +50,15 @@ final class Captures {
             Set.of(1).getClass(),
             Map.of().getClass(),
             Map.of(1, 1).getClass());
-    /** These keep only metrics between calls. The value lists the fields that may hold the user's state. */
+    /** These keep at most metrics between calls. The value lists the fields that may hold the user's state. */
     private static final Map<String, List<String>> FIELDS_BY_POLICY_CLASS = Map.of(
             "io.github.resilience4j.retry.internal.RetryImpl",
             List.of("intervalBiFunction", "consumeResultBeforeRetryAttempt"),
             "io.github.resilience4j.timelimiter.internal.TimeLimiterImpl",
+            List.of(),
+            "io.github.resilience4j.retry.RetryConfig",
+            List.of("intervalFunction", "intervalBiFunction", "consumeResultBeforeRetryAttempt"),
+            "io.github.resilience4j.timelimiter.TimeLimiterConfig",
             List.of());
 
     private final Set<Object> visitedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -54,13 +68,13 @@ final class Captures {
     private Captures() {}
 
     /**
-     * Returns true only if every field that is reachable from {@code handler} is known to be final.
+     * Returns true only if every field that is reachable from {@code root} is known to be final.
      *
      * @param visibilityTest gets each object, and returns true if the evidence shows its state
      */
-    static boolean hasOnlyVisibleState(Handler handler, Predicate<Object> visibilityTest) {
+    static boolean hasOnlyVisibleState(Object root, Predicate<Object> visibilityTest) {
         Captures captures = new Captures();
-        captures.enqueueValue(handler);
+        captures.enqueueValue(root);
         while (!captures.pendingObjects.isEmpty()) {
             Object object = captures.pendingObjects.remove();
             if (!visibilityTest.test(object)) {
@@ -77,7 +91,7 @@ final class Captures {
 
     private void enqueueValue(@Nullable Object value) {
         if (value != null
-                && !(value instanceof Enum)
+                && !(value instanceof Enum && value.getClass().getClassLoader() == null)
                 && !VALUE_TYPES.contains(value.getClass())
                 && !(hasHiddenState && visitedObjects.size() >= MAX_VISITED_COUNT)
                 && visitedObjects.add(value)) {
@@ -89,9 +103,12 @@ final class Captures {
         Class<?> objectType = object.getClass();
         List<String> policyFields = FIELDS_BY_POLICY_CLASS.get(objectType.getName());
         if (policyFields != null) {
-            hasHiddenState |= hasEventConsumers(object);
+            hasHiddenState |= objectType.getName().endsWith("Impl") && hasEventConsumers(object);
             policyFields.forEach(name -> enqueueValue(Fields.readField(object, name)));
-        } else if (object instanceof CallContext || object instanceof Simulation || objectType.isArray()) {
+        } else if (object instanceof CallContext
+                || object instanceof Simulation
+                || object instanceof ThreadLocal
+                || objectType.isArray()) {
             hasHiddenState = true;
             if (object instanceof Object[] elements) {
                 Stream.of(elements).forEach(this::enqueueValue);
@@ -104,7 +121,7 @@ final class Captures {
             hasHiddenState |= !IMMUTABLE_COLLECTION_TYPES.contains(objectType);
             elements.forEach(this::enqueueValue);
         } else {
-            for (Class<?> type = objectType; type != null; type = type.getSuperclass()) {
+            for (Class<?> type = objectType; type != null && type != Enum.class; type = type.getSuperclass()) {
                 Stream.of(type.getDeclaredFields())
                         .filter(field -> !Modifier.isStatic(field.getModifiers()))
                         .forEach(field -> visitField(field, object));

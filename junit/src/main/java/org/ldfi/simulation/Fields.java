@@ -1,9 +1,12 @@
 package org.ldfi.simulation;
 
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.simulation.SimulationRun.InvalidUseError;
 
-/** Accesses private fields of Resilience4j, which has no hooks for a virtual clock. */
+/** Accesses private members, mostly of Resilience4j, which has no hooks for a virtual clock. */
 final class Fields {
     private Fields() {}
 
@@ -20,6 +23,15 @@ final class Fields {
             findField(owner, name).set(owner, value);
         } catch (ReflectiveOperationException e) {
             throw createError(owner, e);
+        }
+    }
+
+    static @Nullable Object invokeMethod(Object owner, Method method, Object @Nullable [] arguments) throws Throwable {
+        try {
+            method.setAccessible(true);
+            return method.invoke(owner, arguments);
+        } catch (InvocationTargetException e) {
+            throw e.getCause();
         }
     }
 

@@ -6,14 +6,14 @@ import io.github.resilience4j.retry.internal.RetryImpl;
 final class RetryClock {
     private RetryClock() {}
 
-    /** Needs Resilience4j on the class path. */
+    /** Needs Resilience4j 2 on the class path. */
     static void installSleepFunction() {
         RetryImpl.setSleepFunction(durationMs -> {
             CallContext context = SimulationRun.CURRENT_CONTEXT.get();
             if (context == null) {
                 Thread.sleep(durationMs);
             } else {
-                context.performBackoff(durationMs);
+                context.sleep(durationMs);
             }
         });
     }

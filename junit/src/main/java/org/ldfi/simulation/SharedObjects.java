@@ -1,26 +1,32 @@
 package org.ldfi.simulation;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Moves the state of the circuit breakers and bulkheads that handlers capture to the {@link Timeline} of one run. */
-final class SharedObjects implements AutoCloseable {
+/**
+ * Keeps the state of circuit breakers and bulkheads on the {@link Timeline} of one run. The objects themselves do not change, so other
+ * threads can use them meanwhile. The evidence shows the state of those that handlers capture; any other is attached at its first use.
+ */
+final class SharedObjects {
     // Names, because each module of Resilience4j may be absent.
-    private static final String BREAKER_CLASS =
-            "io.github.resilience4j.circuitbreaker.internal.CircuitBreakerStateMachine";
-    private static final String BULKHEAD_CLASS = "io.github.resilience4j.bulkhead.internal.SemaphoreBulkhead";
+    static final String BREAKER_CLASS = "io.github.resilience4j.circuitbreaker.internal.CircuitBreakerStateMachine";
+    static final String BULKHEAD_CLASS = "io.github.resilience4j.bulkhead.internal.SemaphoreBulkhead";
 
     private final SimulationRun run;
-    private final Set<Object> visibleObjects = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<Object> checkedStaticValues = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final IdentityHashMap<Object, Object> statesByPolicy = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, SimulatedBreaker> breakersByPolicy = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, Supplier<Object>> resolversByMetrics = new IdentityHashMap<>();
     private final Map<String, Integer> countsByName = new HashMap<>();
-    private final List<Runnable> restoreActions = new ArrayList<>();
     private final Set<Long> timerDelaysMs = new TreeSet<>();
+    /** While a policy is being attached, the hooks leave it and its copy unchanged. */
+    private boolean isAttaching;
 
     SharedObjects(SimulationRun run) {
         this.run = run;
@@ -28,12 +34,18 @@ final class SharedObjects implements AutoCloseable {
 
     /** Attaches the objects of {@code handler} before the run starts, and returns whether the evidence shows all its state. */
     boolean attachHandler(String ownerName, Handler handler) {
-        return Captures.hasOnlyVisibleState(handler, object -> attachObject(ownerName, object, true));
+        return Captures.hasOnlyVisibleState(handler, object -> attachObject(ownerName, object));
     }
 
-    /** As {@link #attachHandler}. An object that only a branch reveals may have been used before, so its state is never visible. */
-    boolean attachBranch(String ownerName, Handler branch) {
-        return Captures.hasOnlyVisibleState(branch, object -> attachObject(ownerName, object, false));
+    /** Returns whether the evidence shows all the state that is reachable from {@code root}. */
+    boolean hasOnlyVisibleState(Object root) {
+        return Captures.hasOnlyVisibleState(root, statesByPolicy::containsKey);
+    }
+
+    void checkStaticValue(Object value) {
+        if (run.isStructured && checkedStaticValues.add(value) && !hasOnlyVisibleState(value)) {
+            run.isStructured = false;
+        }
     }
 
     /** Starts the timers that the breakers test. */
@@ -41,29 +53,73 @@ final class SharedObjects implements AutoCloseable {
         timerDelaysMs.forEach(root::startTimer);
     }
 
-    /** Gives the objects their own state back. */
-    @Override
-    public void close() {
-        restoreActions.forEach(Runnable::run);
+    Object resolveState(Object policy, Object realState) {
+        if (isAttaching) {
+            return realState;
+        }
+        attachAtUse(policy);
+        return statesByPolicy.getOrDefault(policy, realState);
     }
 
-    private boolean attachObject(String ownerName, Object object, boolean isBeforeStart) {
-        String className = object.getClass().getName();
-        if (className.equals(BULKHEAD_CLASS) && !SimulatedSemaphore.isAttached(object)) {
-            restoreActions.add(SimulatedSemaphore.attachBulkhead(object, createKey(ownerName, object), run));
-            if (isBeforeStart && !Captures.hasEventConsumers(object)) {
-                visibleObjects.add(object);
-            }
-        } else if (className.equals(BREAKER_CLASS)
-                && isBeforeStart
-                && !visibleObjects.contains(object)
-                && SimulatedBreaker.canAttach(object)) {
-            SimulatedBreaker breaker = new SimulatedBreaker(object, createKey(ownerName, object), run);
-            restoreActions.add(breaker.attachState());
-            timerDelaysMs.add(breaker.getTimerDelayMs());
-            visibleObjects.add(object);
+    Object resolveMetrics(Object metrics) {
+        Supplier<Object> resolver = isAttaching ? null : resolversByMetrics.get(metrics);
+        return resolver == null ? metrics : resolver.get();
+    }
+
+    void registerMetrics(Object metrics, Supplier<Object> resolver) {
+        resolversByMetrics.put(metrics, resolver);
+    }
+
+    /** Keeps {@code copy}, the breaker of a {@link BreakerReplay}, on its real state. */
+    void registerCopy(Object copy, Object realState) {
+        statesByPolicy.put(copy, realState);
+    }
+
+    boolean simulateTransition(Object policy, String methodName, @Nullable Object argument) {
+        if (isAttaching) {
+            return false;
         }
-        return visibleObjects.contains(object);
+        attachAtUse(policy);
+        SimulatedBreaker breaker = breakersByPolicy.get(policy);
+        if (breaker != null) {
+            breaker.performTransition(methodName, argument);
+        }
+        return breaker != null;
+    }
+
+    /** The key of such an object depends on the order of the uses, so the evidence cannot show its state. */
+    private void attachAtUse(Object policy) {
+        if (!statesByPolicy.containsKey(policy)) {
+            run.isStructured = false;
+            attachObject("a handler", policy);
+        }
+    }
+
+    /** Returns whether {@code object} is a circuit breaker or a bulkhead. */
+    private boolean attachObject(String ownerName, Object object) {
+        String className = object.getClass().getName();
+        if (!className.equals(BULKHEAD_CLASS) && !className.equals(BREAKER_CLASS)) {
+            return false;
+        } else if (statesByPolicy.containsKey(object)) {
+            return true;
+        }
+        isAttaching = true;
+        try {
+            if (className.equals(BULKHEAD_CLASS)) {
+                statesByPolicy.put(object, new SimulatedSemaphore(object, createKey(ownerName, object), run));
+            } else {
+                SimulatedBreaker breaker = new SimulatedBreaker(object, createKey(ownerName, object), run);
+                breakersByPolicy.put(object, breaker);
+                statesByPolicy.put(object, breaker.createStateReference());
+                timerDelaysMs.add(breaker.getTimerDelayMs());
+            }
+        } catch (SimulationRun.InvalidUseError e) {
+            run.recordError(e);
+            throw e;
+        } finally {
+            isAttaching = false;
+        }
+        return true;
     }
 
     private String createKey(String ownerName, Object object) {

@@ -1,18 +1,17 @@
 package org.ldfi.simulation;
 
-import io.github.resilience4j.bulkhead.Bulkhead;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.ldfi.simulation.MidRunCrashes.CrashError;
 import org.ldfi.simulation.Timeline.Event;
 import org.ldfi.simulation.Timeline.Step;
 
 /** The semaphore of a Resilience4j bulkhead, on the virtual clock. Waiting calls get their permits in order of arrival. */
 @SuppressWarnings("serial")
 final class SimulatedSemaphore extends Semaphore {
-    private static final String FIELD_NAME = "semaphore";
-
+    private final Object bulkhead;
     private final String key;
     private final SimulationRun run;
     private final int permitCount;
@@ -28,39 +27,40 @@ final class SimulatedSemaphore extends Semaphore {
 
     private record State(int freePermitCount, List<Step> queue) {}
 
-    private SimulatedSemaphore(String key, SimulationRun run, int permitCount) {
+    SimulatedSemaphore(Object bulkhead, String key, SimulationRun run) {
         super(0);
+        this.bulkhead = bulkhead;
         this.key = key;
         this.run = run;
-        this.permitCount = permitCount;
-    }
-
-    static boolean isAttached(Object bulkhead) {
-        return Fields.readField(bulkhead, FIELD_NAME) instanceof SimulatedSemaphore;
-    }
-
-    /** Replaces the semaphore of {@code bulkhead}, and returns the action that gives it a real one with all permits. */
-    static Runnable attachBulkhead(Object bulkhead, String key, SimulationRun run) {
-        Semaphore original = (Semaphore) Fields.readField(bulkhead, FIELD_NAME);
-        int maxCallCount = ((Bulkhead) bulkhead).getBulkheadConfig().getMaxConcurrentCalls();
-        Fields.writeField(bulkhead, FIELD_NAME, new SimulatedSemaphore(key, run, original.availablePermits()));
-        return () -> Fields.writeField(bulkhead, FIELD_NAME, new Semaphore(maxCallCount, original.isFair()));
+        this.permitCount = ((Semaphore) Fields.readField(bulkhead, "semaphore")).availablePermits();
     }
 
     /** Takes 1 ms beyond any wait, so that the test of the counter sees simultaneous calls. */
     @Override
     public boolean tryAcquire(long timeout, TimeUnit unit) {
         CallContext context = run.getCurrentContext();
+        run.isStructured &= !Captures.hasEventConsumers(bulkhead);
         context.addToSharedCounter(key);
         Step caller = context.createMoment().step();
         recordChange(context, Action.ENQUEUE, caller);
         boolean isAdmitted = hasPermit(context, caller);
-        for (long waitMs = 0; !isAdmitted && waitMs < unit.toMillis(timeout); waitMs++) {
-            context.sleep(1);
-            isAdmitted = hasPermit(context, caller);
+        try {
+            for (long waitMs = 0; !isAdmitted && waitMs < unit.toMillis(timeout); waitMs++) {
+                context.sleep(1);
+                isAdmitted = hasPermit(context, caller);
+            }
+        } finally {
+            recordChange(context, isAdmitted ? Action.ACQUIRE : Action.TIME_OUT, caller);
         }
-        recordChange(context, isAdmitted ? Action.ACQUIRE : Action.TIME_OUT, caller);
-        context.sleep(1);
+        try {
+            context.sleep(1);
+        } catch (CrashError e) {
+            // The caller has not entered the block that releases its permit.
+            if (isAdmitted) {
+                release();
+            }
+            throw e;
+        }
         // With no more calls than permits, none has waited or been rejected.
         if (permitCount < Integer.MAX_VALUE && context.testSharedCounter(key, permitCount + 1)) {
             run.isStructured = false;
@@ -68,9 +68,10 @@ final class SimulatedSemaphore extends Semaphore {
         return isAdmitted;
     }
 
+    /** A handler that has crashed releases its permit at the crash time. */
     @Override
     public void release() {
-        recordChange(run.getCurrentContext(), Action.RELEASE, Step.ROOT);
+        recordChange(run.getRunningContext(), Action.RELEASE, Step.ROOT);
     }
 
     @Override

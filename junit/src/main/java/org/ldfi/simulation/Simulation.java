@@ -110,13 +110,13 @@ public final class Simulation {
         return this;
     }
 
-    /** Makes a run fail if it {@linkplain CallContext#incrementCounter increments} {@code counter} more than {@code maximum} times. */
+    /** Makes a run fail if it {@linkplain CallContext#incrementCounter increments} {@code counter} more than {@code maximum} times. Each maximum of a counter applies. */
     public Simulation assertAtMost(String counter, int maximum) {
         if (maximum < 0 || maximum == Integer.MAX_VALUE) {
             throw new IllegalArgumentException(
                     "the maximum of '" + counter + "' is " + maximum + "; expected 0 to " + (Integer.MAX_VALUE - 1));
         }
-        maximumsByCounter.put(counter, maximum);
+        maximumsByCounter.merge(counter, maximum, Math::min);
         return this;
     }
 }

@@ -18,7 +18,7 @@ import org.ldfi.targets.external.EvidenceWriter;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Serves a {@link Simulation} as a target command. It needs {@code ldfi.jar} on the class path. */
+/** Serves a {@link Simulation} as a target command. */
 public final class SimulationCommand {
     private SimulationCommand() {}
 
@@ -30,6 +30,8 @@ public final class SimulationCommand {
             throw new IllegalArgumentException(
                     "expected the arguments CLASS METHOD [VERSION], but got " + List.of(arguments));
         }
+        // Surefire and Gradle enable the assert statement too.
+        SimulationCommand.class.getClassLoader().setDefaultAssertionStatus(true);
         PrintStream answers = new PrintStream(System.out, false, StandardCharsets.UTF_8);
         // What the handlers print must not enter the protocol.
         System.setOut(System.err);
@@ -65,9 +67,10 @@ public final class SimulationCommand {
                     new Experiment(line.seed(), new Request(line.request()), FaultSet.parse(line.faults()));
             ObjectNode answer = mapper.createObjectNode();
             Evidence evidence = target.runTwice(experiment, (assertedCounters, incrementedCounters) -> {
-                assertedCounters.forEach(answer.putArray("asserted_counters")::add);
-                incrementedCounters.forEach(answer.putArray("incremented_counters")::add);
-            });
+                        assertedCounters.forEach(answer.putArray("asserted_counters")::add);
+                        incrementedCounters.forEach(answer.putArray("incremented_counters")::add);
+                    })
+                    .evidence();
             answer.setAll((ObjectNode)
                     mapper.readTree(EvidenceWriter.toJson(line.id(), evidence.withDefaults(version, null))));
             SimulationTarget.FAULT_KINDS.forEach(

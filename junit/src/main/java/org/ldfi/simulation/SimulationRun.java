@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.AttemptAddress;
 import org.ldfi.model.Destination;
@@ -33,7 +35,7 @@ final class SimulationRun {
 
     final Experiment experiment;
     final Timeline timeline;
-    final BackoffJitter jitter;
+    final VirtualClock clock;
     final MidRunCrashes crashes;
     final SharedObjects sharedObjects = new SharedObjects(this);
     /** What the handlers have thrown, innermost first. */
@@ -41,13 +43,22 @@ final class SimulationRun {
     /** Whether the spans show all that decides a handler's behaviour. An opaque span would not cover state that handlers share. */
     boolean isStructured = true;
 
+    /** Replaces the history of the running handler in the jitter, while a breaker computes its wait. */
+    @Nullable
+    Long breakerJitterPosition;
+
+    ThreadHooks.@Nullable TimedWait timedWait;
+
     private final Simulation simulation;
+    /** Gets each invalid use, including one after the end of the run. */
+    private final Consumer<Error> errorListener;
+
     private final Map<String, Integer> countsByCounter = new HashMap<>();
     private final SpanNode root = new SpanNode("run", SpanKind.Internal.PLAIN, 0, 0);
     private int attemptCount;
-    private volatile @Nullable InvalidUseError invalidUse;
+    private volatile @Nullable Error firstError;
 
-    record Attempt(String service, String input, String name, int number, Position caller, long timeoutMs) {}
+    record Attempt(String service, String input, String name, int replicaNumber, Position caller, long timeoutMs) {}
 
     private record Response(String result, @Nullable Throwable failure) {}
 
@@ -60,11 +71,17 @@ final class SimulationRun {
         }
     }
 
-    SimulationRun(Simulation simulation, Experiment experiment, Timeline timeline, BackoffJitter jitter) {
+    SimulationRun(
+            Simulation simulation,
+            Experiment experiment,
+            Timeline timeline,
+            VirtualClock clock,
+            Consumer<Error> errorListener) {
         this.simulation = simulation;
         this.experiment = experiment;
         this.timeline = timeline;
-        this.jitter = jitter;
+        this.clock = clock;
+        this.errorListener = errorListener;
         this.crashes = new MidRunCrashes(experiment.faults(), timeline);
     }
 
@@ -74,20 +91,28 @@ final class SimulationRun {
         if (client == null) {
             throw new InvalidUseError("the simulation has no client; call setClient");
         }
-        CallContext context =
-                new CallContext(this, root, new Position("", "", "", "(client)", "", "", "", 0), Timeline.Step.ROOT);
+        CallContext context = new CallContext(
+                this,
+                root,
+                new Position("", "", "", "(client)", "", "", "", new ReplicaRotation()),
+                Timeline.Step.ROOT);
+        // The wait interval of a breaker needs a context for its jitter.
+        CURRENT_CONTEXT.set(context);
         Throwable failure;
-        try (sharedObjects) {
+        try {
             simulation.servicesByName.forEach(this::attachService);
             // The client runs once, so its own state follows from the results that it has seen.
             sharedObjects.attachHandler("the client", client);
             sharedObjects.startTimers(context);
             failure = invokeHandler(client, context).failure();
+        } finally {
+            CURRENT_CONTEXT.remove();
         }
-        if (invalidUse != null) {
-            throw invalidUse;
+        if (firstError != null) {
+            throw firstError;
         }
-        root.result = failure == null ? testCounters(context) : describeFailure(failure);
+        failure = failure == null ? context.failedAssertion : failure;
+        root.result = failure == null ? testCounters(context) : Failures.describeFailure(failure);
     }
 
     Evidence getEvidence() {
@@ -101,17 +126,11 @@ final class SimulationRun {
         for (int index = 0;
                 index < (service.hasEqualReplicas() ? 1 : service.replicas().size());
                 index++) {
-            isStructured &= sharedObjects.attachHandler(
+            boolean isVisible = sharedObjects.attachHandler(
                     service.hasEqualReplicas() ? name : name + "." + index,
                     service.replicas().get(index));
+            isStructured &= isVisible;
         }
-    }
-
-    private static String describeFailure(Throwable failure) {
-        return failure.getClass().getSimpleName()
-                + (failure.getMessage() == null
-                        ? ""
-                        : ": " + failure.getMessage().strip());
     }
 
     private String testCounters(CallContext context) {
@@ -141,8 +160,7 @@ final class SimulationRun {
             throw recordInvalidUse("a run made more than " + MAX_ATTEMPT_COUNT + " attempts; limit the retries of '"
                     + attempt.service() + "'");
         }
-        int replicaIndex = (attempt.caller().replicaOffset() + attempt.number() - 1)
-                % service.replicas().size();
+        int replicaIndex = attempt.replicaNumber() % service.replicas().size();
         String instance = attempt.service() + "." + replicaIndex;
         String behaviour = attempt.service() + ":" + attempt.input().length() + ":" + attempt.input();
         String replicaSuffix = service.hasEqualReplicas() ? "" : " on " + instance;
@@ -184,7 +202,14 @@ final class SimulationRun {
                     service.replicas().get(replicaIndex),
                     handler,
                     new Position(
-                            attempt.service(), instance, attempt.input(), behaviour, replicaSuffix, path + "/", "", 0));
+                            attempt.service(),
+                            instance,
+                            attempt.input(),
+                            behaviour,
+                            replicaSuffix,
+                            path + "/",
+                            "",
+                            new ReplicaRotation()));
             isLost |= context.hasCrashed() || crashes.fireFault(FaultKind.CRASH_DURING, path, context);
             responseTimeMs +=
                     faults.hasEffect(FaultEffect.RESPONSE_DELAYED, address) ? destination.serviceDelayMs() : 0;
@@ -204,11 +229,12 @@ final class SimulationRun {
         if (context.hasCrashed()) {
             return context;
         }
-        if (response.failure() instanceof AssertionError) {
+        if (context.failedAssertion != null) {
             incrementCounter(ASSERTION_COUNTER);
             context.addLeaf("assertion", new SpanKind.CounterAdd(ASSERTION_COUNTER), "ok");
         }
         span.result = response.result();
+        span.failure = response.failure();
         return context;
     }
 
@@ -222,13 +248,35 @@ final class SimulationRun {
             return new Response("error", e);
         } catch (Exception | AssertionError e) {
             exceptions.add(e);
+            for (Throwable related : Failures.listThrowables(e)) {
+                if (related instanceof AssertionError assertion) {
+                    context.failedAssertion = assertion;
+                }
+            }
             return new Response("error", e);
+        } catch (Error e) {
+            // A future or a fallback of the caller may catch it.
+            recordError(e);
+            throw e;
         } finally {
             CURRENT_CONTEXT.set(outerContext);
+            if (context.failedAssertion != null && !exceptions.contains(context.failedAssertion)) {
+                exceptions.add(context.failedAssertion);
+            }
             if (context.hasPendingBranch) {
                 recordInvalidUse(PENDING_BRANCH_MESSAGE);
             }
+            checkTimedWait();
         }
+    }
+
+    /** Records an invalid use if the handler's last call with a real timeout has blocked. */
+    void checkTimedWait() {
+        if (timedWait != null && timedWait.hasBlocked()) {
+            recordInvalidUse("a handler has blocked in " + timedWait.methodName()
+                    + ", whose timeout is on the real clock; use sleep, runWithDeadline or startBranch of CallContext");
+        }
+        timedWait = null;
     }
 
     Set<String> getAssertedCounters() {
@@ -251,6 +299,7 @@ final class SimulationRun {
             throw recordInvalidUse(
                     "a CallContext was used outside its handler or on another thread; a branch must use its own context");
         }
+        checkTimedWait();
         if (context.hasCrashed()) {
             throw new CrashError();
         }
@@ -264,19 +313,28 @@ final class SimulationRun {
 
     /** Returns the context of the running handler, for a shared object that it calls. */
     CallContext getCurrentContext() {
-        CallContext context = CURRENT_CONTEXT.get();
-        if (context == null) {
-            throw recordInvalidUse("a circuit breaker or a bulkhead of a simulation was used on another thread");
-        }
+        CallContext context = getRunningContext();
         if (context.hasCrashed()) {
             throw new CrashError();
         }
         return context;
     }
 
+    /** As {@link #getCurrentContext}, but also for a handler that a crash is unwinding. */
+    CallContext getRunningContext() {
+        return Objects.requireNonNull(CURRENT_CONTEXT.get());
+    }
+
     InvalidUseError recordInvalidUse(String message) {
         InvalidUseError error = new InvalidUseError(message);
-        invalidUse = error;
+        recordError(error);
         return error;
+    }
+
+    void recordError(Error error) {
+        if (firstError == null) {
+            firstError = error;
+            errorListener.accept(error);
+        }
     }
 }

@@ -2,6 +2,7 @@ package org.ldfi.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Results;
 import org.ldfi.model.Span;
 import org.ldfi.model.SpanKind;
@@ -16,6 +17,9 @@ final class SpanNode {
     int stageCount;
     long endMs;
     String result = "ok";
+    /** What the code of a branch has thrown. */
+    @Nullable
+    Throwable failure;
 
     SpanNode(String name, SpanKind kind, long startMs, int stage) {
         this.name = name;
@@ -32,6 +36,7 @@ final class SpanNode {
         boolean hasExpired = child.endMs - startMs > timeoutMs || (child.isTruncated() && child.endMs == expiryMs);
         endMs = hasExpired ? expiryMs : child.endMs;
         result = hasExpired ? "timeout" : child.result;
+        failure = hasExpired ? null : child.failure;
     }
 
     boolean isTruncated() {

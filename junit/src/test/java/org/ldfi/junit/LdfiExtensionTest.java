@@ -163,11 +163,19 @@ class LdfiExtensionTest {
     }
 
     private static TestExecutionResult runCase(String methodName) {
+        return runCase(Cases.class, methodName);
+    }
+
+    static TestExecutionResult runCase(Class<?> testClass, String methodName) {
+        return runCases(testClass, methodName).get(0);
+    }
+
+    static List<TestExecutionResult> runCases(Class<?> testClass, String methodName) {
         List<TestExecutionResult> results = new ArrayList<>();
         LauncherFactory.create()
                 .execute(
                         LauncherDiscoveryRequestBuilder.request()
-                                .selectors(selectMethod(Cases.class, methodName, Simulation.class))
+                                .selectors(selectMethod(testClass, methodName, Simulation.class))
                                 .build(),
                         new TestExecutionListener() {
                             @Override
@@ -175,7 +183,7 @@ class LdfiExtensionTest {
                                 results.add(result);
                             }
                         });
-        return results.get(0);
+        return results;
     }
 
     private static void definePlayback(Simulation simulation, boolean isCorrected) {

@@ -18,7 +18,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
@@ -26,7 +25,7 @@ import org.ldfi.model.Request;
 
 /** The policies of Resilience4j on the virtual clock. */
 class Resilience4jTest {
-    private record Run(String response, boolean isStructured) {}
+    record Run(String response, boolean isStructured) {}
 
     @Test
     void breakerSeesAnEarlierFailureOfALaterBranch() {
@@ -176,7 +175,6 @@ class Resilience4jTest {
     }
 
     @Test
-    @ExpectedFailure
     void realSleepDoesNotPassADeadline() {
         assertThat(runService(() -> context -> context.runWithDeadline(1, branch -> {
                             Thread.sleep(2);
@@ -213,7 +211,7 @@ class Resilience4jTest {
                 .contains("run/store@1 started");
     }
 
-    private static Evidence runJitteredRetry(long seed, Supplier<String> inputs) {
+    static Evidence runJitteredRetry(long seed, Supplier<String> inputs) {
         Retry retry = Retry.of(
                 "r",
                 RetryConfig.custom()
@@ -225,11 +223,11 @@ class Resilience4jTest {
                 .run(new Experiment(seed, Request.EMPTY, FaultSet.of()));
     }
 
-    private static CircuitBreakerConfig.Builder createConfig() {
+    static CircuitBreakerConfig.Builder createConfig() {
         return CircuitBreakerConfig.custom().slidingWindowSize(1);
     }
 
-    private static Bulkhead createBulkhead(int maxCallCount, long maxWaitMs) {
+    static Bulkhead createBulkhead(int maxCallCount, long maxWaitMs) {
         return Bulkhead.of(
                 "b",
                 BulkheadConfig.custom()
@@ -239,7 +237,7 @@ class Resilience4jTest {
     }
 
     /** Each call holds its permit for 10 ms. */
-    private static Handler createParallelCalls(Bulkhead bulkhead, Integer... startTimesMs) {
+    static Handler createParallelCalls(Bulkhead bulkhead, Integer... startTimesMs) {
         List<Integer> delaysMs = List.of(startTimesMs);
         return context -> context.runParallel(delaysMs.stream()
                         .<Handler>map(delayMs -> branch -> {
@@ -251,7 +249,7 @@ class Resilience4jTest {
                 .toString();
     }
 
-    private static String callBreaker(
+    static String callBreaker(
             CallContext context, CircuitBreaker breaker, long delayMs, long durationMs, String response) {
         context.sleep(delayMs);
         return catchException(breaker.decorateSupplier(() -> performWork(context, durationMs, response)));
@@ -273,7 +271,7 @@ class Resilience4jTest {
         }
     }
 
-    private static Run runService(Supplier<Handler> handlers) {
+    static Run runService(Supplier<Handler> handlers) {
         AtomicReference<String> response = new AtomicReference<>();
         Evidence evidence = new SimulationTarget(simulation -> simulation
                         .addStatefulService("service", 1, handlers)

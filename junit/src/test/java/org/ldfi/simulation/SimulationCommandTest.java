@@ -39,6 +39,24 @@ class SimulationCommandTest {
         }
     }
 
+    @Test
+    @Timeout(300)
+    void commandEnablesTheAssertStatement() throws Exception {
+        try (TargetFactory factory = createFactory(getClass(), "defineAssertion");
+                Target target = factory.openTarget()) {
+            assertThat(target.run(new Experiment(1, Request.EMPTY, FaultSet.of()))
+                            .reason())
+                    .contains("a quote needs a rate");
+        }
+    }
+
+    void defineAssertion(Simulation simulation) {
+        simulation.setClient(context -> {
+            assert !context.getInput().isEmpty() : "a quote needs a rate";
+            return "ok";
+        });
+    }
+
     static TargetFactory createFactory(Class<?> definingClass, String methodName) {
         String command = "'%s' -cp '%s' %s %s %s v7"
                 .formatted(

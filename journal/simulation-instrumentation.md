@@ -1,0 +1,34 @@
+# Instrumenting the code in a simulation
+
+## The problem
+
+Eleven ordinary tests were green over a defect. The simulation knew only the calls of `CallContext` and the objects that a traversal of captured fields found. It ignored sleeps,
+clocks, threads, static fields, mocks, and each breaker or bulkhead that the traversal missed.
+
+| option | result |
+| --- | --- |
+| A deeper traversal, with `Unsafe` for the JDK's fields | Rejected on paper. It finds no static field, and no object that a registry creates later. |
+| Reading the handlers' bytecode, without an agent | Rejected on paper. A call that is present need not run, so it would refuse correct tests, and it cannot make a sleep virtual. |
+| The thread's count of waits over a whole pass | Rejected on paper: a contended lock of a logger counts too. It is used only after a call with a real timeout. |
+| A garbage collection, to see whether an executor retains a context | Rejected on paper. Mocks and fakes retain contexts too. |
+| Hooks inside the JDK | Rejected on paper. `Thread.sleep` is native in JDK 17, and the hooks would need the boot class path. |
+| An agent that rewrites call sites outside the JDK | Chosen. Each hook tests a thread-local variable, so other tests are unaffected. |
+
+It replaced the code that swapped the state of live Resilience4j objects, and the code that seeded the JVM's generator under a global lock.
+
+Work on another thread is always refused. Allowing tasks without mutable captures was considered, but such a task can still sleep, assert, or use a static field.
+
+A read of the clock makes the evidence unstructured, since no span shows what the handler decides by it. A breaker's own measurement is exempt, because its timer span covers it.
+
+Static fields are hooked only in the project's classes. Hooking all libraries would retransform nearly every class, and each cache of a library would end the prediction.
+
+## What failed
+
+- AssertJ throws the error of an inner assertion again from its own frames, so a correct `anySatisfy` failed. Only the first throw of an error is judged.
+- The JVM shows the class of a method reference to no transformer. References to clocks get another target, and those to executors get a proxy.
+
+## What stays unseen
+
+Input and output, reflection, the static state of libraries, and a thread from before the run that uses no context until the test has ended.
+
+The passes of overlapping handlers that share a mutable object can still lack a fixed point under a mid-run crash. That needs a scheduler with a thread for each handler, and was not attempted.

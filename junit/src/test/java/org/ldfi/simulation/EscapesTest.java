@@ -1,0 +1,235 @@
+package org.ldfi.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.ldfi.simulation.Resilience4jTest.runService;
+
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Request;
+import org.ldfi.simulation.Resilience4jTest.Run;
+import org.mockito.Mockito;
+
+/** Clocks, threads, state and errors that a handler reaches without its {@link CallContext}. */
+class EscapesTest {
+    private static final Experiment NO_FAULTS = new Experiment(1, Request.EMPTY, FaultSet.of());
+    private static final List<String> CONSTANT_NAMES = List.of("ok");
+    private static final List<String> REFUNDS = new ArrayList<>();
+    private static int refundCount;
+
+    private enum Ledger {
+        INSTANCE;
+
+        private int entryCount;
+    }
+
+    static class Gateway {
+        String sendRefund() {
+            return "ok";
+        }
+    }
+
+    private static final class RetryThread extends Thread {}
+
+    private interface Sleeper {
+        void sleep(long duration) throws InterruptedException;
+    }
+
+    @Test
+    void eachSleepAdvancesEachClock() {
+        Clock clock = Clock.systemUTC();
+        List<LongSupplier> clocksMs = List.of(
+                () -> System.nanoTime() / 1_000_000,
+                System::currentTimeMillis,
+                clock::millis,
+                () -> clock.instant().toEpochMilli(),
+                () -> Instant.now().toEpochMilli(),
+                () -> new Date().getTime(),
+                () -> Duration.between(LocalDateTime.of(2000, 1, 1, 0, 0), LocalDateTime.now(clock))
+                        .toMillis());
+        List<Sleeper> sleepers = List.of(
+                Thread::sleep,
+                TimeUnit.MILLISECONDS::sleep,
+                durationMs -> Thread.sleep(durationMs - 1, 1),
+                durationMs -> LockSupport.parkNanos(durationMs * 1_000_000));
+        for (LongSupplier clockMs : clocksMs) {
+            for (Sleeper sleeper : sleepers) {
+                assertThat(runService(() -> context -> {
+                            long startMs = clockMs.getAsLong();
+                            sleeper.sleep(20);
+                            context.sleep(60_000);
+                            return String.valueOf(clockMs.getAsLong() - startMs);
+                        }))
+                        .isEqualTo(new Run("60020", false));
+            }
+        }
+    }
+
+    @Test
+    void clocksStayRealOutsideASimulation() throws InterruptedException {
+        runService(() -> context -> "ok");
+        long startNanos = System.nanoTime();
+        Thread.sleep(2);
+
+        assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(2_000_000);
+    }
+
+    @Test
+    void workOnAnotherThreadIsRefusedEvenIfTheErrorIsCaught() {
+        List<Runnable> handovers = List.of(
+                () -> ForkJoinPool.commonPool().submit(() -> {}),
+                () -> CompletableFuture.supplyAsync(() -> "ok"),
+                () -> new CompletableFuture<>().orTimeout(1, TimeUnit.HOURS),
+                () -> new RetryThread().start(),
+                () -> List.of(new Thread()).forEach(Thread::start),
+                () -> List.of(1).parallelStream().count(),
+                () -> {
+                    Executor executor = ForkJoinPool.commonPool()::execute;
+                    CompletableFuture.runAsync(() -> {}, executor);
+                });
+        for (Runnable handover : handovers) {
+            assertThatThrownBy(() -> runService(() -> context -> {
+                        CompletableFuture.runAsync(handover, Runnable::run);
+                        return "ok";
+                    }))
+                    .hasMessageContainingAll("another thread", "runParallel");
+        }
+    }
+
+    @Test
+    void directExecutorAndWaitsThatDoNotBlockAreSimulated() {
+        assertThat(runService(() -> context -> new Semaphore(1).tryAcquire(1, TimeUnit.HOURS)
+                        ? CompletableFuture.supplyAsync(() -> "ok", Runnable::run)
+                                .get(1, TimeUnit.HOURS)
+                        : "error"))
+                .isEqualTo(new Run("ok", true));
+    }
+
+    @Test
+    void waitOnTheRealClockIsRefused() {
+        assertThatThrownBy(() -> runService(
+                        () -> context -> String.valueOf(new CountDownLatch(1).await(200, TimeUnit.MILLISECONDS))))
+                .hasMessageContainingAll("CountDownLatch.await", "real clock");
+    }
+
+    @Test
+    void contextThatIsUsedAfterItsRunAbortsTheNextRun() {
+        AtomicReference<CallContext> retained = new AtomicReference<>();
+        SimulationTarget target = new SimulationTarget(simulation -> simulation.setClient(context -> {
+            retained.set(context);
+            return "ok";
+        }));
+        target.run(NO_FAULTS);
+        CompletableFuture.runAsync(() -> retained.get().sleep(1), Runnable::run);
+
+        assertThatThrownBy(() -> target.run(NO_FAULTS)).hasMessageContaining("outside its handler");
+    }
+
+    @Test
+    void stateOutsideTheCapturedFieldsIsNotPredicted() {
+        List<Supplier<Handler>> statefulHandlers = List.of(
+                () -> {
+                    REFUNDS.clear();
+                    return context -> String.valueOf(REFUNDS.add("order"));
+                },
+                () -> {
+                    refundCount = 0;
+                    return context -> String.valueOf(refundCount++);
+                },
+                () -> {
+                    Ledger ledger = Ledger.INSTANCE;
+                    ledger.entryCount = 0;
+                    return context -> String.valueOf(ledger.entryCount++);
+                },
+                () -> {
+                    Gateway gateway = Mockito.mock(Gateway.class);
+                    return context -> gateway.sendRefund();
+                });
+
+        assertThat(statefulHandlers).noneMatch(handlers -> runService(handlers).isStructured());
+        assertThat(runService(() -> context -> CONSTANT_NAMES.get(0))).isEqualTo(new Run("ok", true));
+    }
+
+    @Test
+    void wrappedOrCaughtAssertionFailsTheRun() {
+        List<Handler> handlers = List.of(
+                context -> failInStage(() -> assertNotNull(null)).join(),
+                context -> failInStage(() -> assertNotNull(null))
+                        .exceptionally(error -> "ok")
+                        .join(),
+                context -> failInStage(() -> assertThat(1).isZero()).isDone() ? "ok" : "",
+                context -> {
+                    IllegalStateException failure = new IllegalStateException();
+                    failure.addSuppressed(new AssertionError());
+                    throw failure;
+                });
+        for (Handler handler : handlers) {
+            assertThat(runBehindFallback(handler).reason()).contains("failed assertions");
+        }
+    }
+
+    @Test
+    void assertionThatAnotherOneExpectsIsNoFailure() {
+        assertThat(runBehindFallback(context -> {
+                            assertThat(List.of(1, 0))
+                                    .anySatisfy(number -> assertThat(number).isZero());
+                            assertThrows(AssertionError.class, () -> assertNotNull(null));
+                            return "ok";
+                        })
+                        .passed())
+                .isTrue();
+    }
+
+    @Test
+    void fallbackHidesNeitherAnErrorNorANullArgument() {
+        Map<String, Handler> handlersByMessage = Map.of(
+                "shop/Missing",
+                context -> {
+                    throw new NoClassDefFoundError("shop/Missing");
+                },
+                "must not be null",
+                context -> context.call("service", null, 10));
+
+        handlersByMessage.forEach((message, handler) ->
+                assertThatThrownBy(() -> runBehindFallback(handler)).hasMessageContaining(message));
+    }
+
+    private static CompletableFuture<String> failInStage(Runnable assertion) {
+        return CompletableFuture.completedFuture("ok").thenApply(response -> {
+            assertion.run();
+            return response;
+        });
+    }
+
+    private static Evidence runBehindFallback(Handler handler) {
+        return new SimulationTarget(simulation -> simulation
+                        .addService("service", 1, handler)
+                        .setClient(context -> CompletableFuture.supplyAsync(
+                                        () -> context.call("service", 100), Runnable::run)
+                                .exceptionally(error -> "fallback")
+                                .join()))
+                .run(NO_FAULTS);
+    }
+}
