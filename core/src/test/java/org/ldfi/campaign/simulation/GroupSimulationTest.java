@@ -122,10 +122,11 @@ class GroupSimulationTest {
             // Late copies of the calls arrive.
             simulator.runFor(10_000);
             faults.finishRun();
+            // The end of another campaign could delete a group that has been complete for a while, between two calls.
+            awaitAllEnds();
             for (SimulatedGroup group : groups) {
                 long id = group.submitAllParts(true);
-                simulator.runUntil(
-                        () -> cluster.checker.getState().getRunningCampaigns().isEmpty(), 3_600_000);
+                awaitAllEnds();
                 assertThat(group.client().getGroup(id).parts())
                         .hasSameSizeAs(group.parts())
                         .allMatch(part -> part.orElseThrow().getStopReason() == StopReason.STOP_REASON_COMPLETE);
@@ -135,6 +136,13 @@ class GroupSimulationTest {
                 events.add(Event.SNAPSHOT_RESTORED);
             }
             return events;
+        }
+
+        private void awaitAllEnds() {
+            simulator.runUntil(
+                    () -> cluster.checker.getState().getCampaigns().stream()
+                            .noneMatch(campaign -> campaign.isRunning() || campaign.isEndPending()),
+                    3_600_000);
         }
 
         private void runOperation(SimulatedGroup group) {
