@@ -524,8 +524,7 @@ public final class Campaign {
                 .clearWorkerShare()
                 .clearUnverifiedWorkers()
                 .clearHasLostVerification()
-                .clearRetriedPassCount()
-                .clearFirstRetriedFailure()
+                .clearRetriedPasses()
                 .setInheritedExperimentCount(data.getExperimentCount());
         return discardedCount;
     }
@@ -580,7 +579,7 @@ public final class Campaign {
         TaskReports.fillTotals(record, status.getSummaryBuilder().setElapsedMs(getElapsedMs(timeMs)));
         status.addAllNotices(targetChecks.listNotices())
                 .addAllNotices(discoveries.listNotices())
-                .addAllNotices(RetriedPasses.listNotices(record))
+                .addAllNotices(RetriedPasses.listNotices(record, targetChecks))
                 .setCoverage(discoveries.getCoverage());
         search.listGaps().forEach(gap -> status.getCoverageBuilder().addOpenGaps(CoverageCodec.encodeGap(gap)));
         ForeignReplay.fillStatus(status, record, search);

@@ -3,6 +3,7 @@ package org.ldfi.campaign.state;
 import java.util.List;
 import org.ldfi.campaign.proto.AttemptFailure;
 import org.ldfi.campaign.proto.CampaignRecord;
+import org.ldfi.campaign.proto.CampaignRecord.RetriedPassRecord;
 import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.solver.proto.TaskResultMessage;
 
@@ -19,17 +20,32 @@ final class RetriedPasses {
                 .filter(failure -> failure.getKind() == FailureKind.FAILURE_KIND_TARGET)
                 .findFirst()
                 .ifPresent(failure -> {
-                    if (record.getRetriedPassCount() == 0) {
-                        record.setFirstRetriedFailure(failure.getMessage().replace("\n", ": "));
-                    }
-                    record.setRetriedPassCount(record.getRetriedPassCount() + 1);
+                    RetriedPassRecord.Builder passes = findOrAddRecord(record, failure);
+                    passes.setExperimentCount(passes.getExperimentCount() + 1);
                 });
     }
 
-    static List<String> listNotices(CampaignRecord.Builder record) {
-        return record.getRetriedPassCount() == 0
+    private static RetriedPassRecord.Builder findOrAddRecord(CampaignRecord.Builder record, AttemptFailure failure) {
+        String workerId = failure.getWorker().getWorkerId();
+        return record.getRetriedPassesBuilderList().stream()
+                .filter(passes -> passes.getWorkerId().equals(workerId))
+                .findAny()
+                .orElseGet(() -> record.addRetriedPassesBuilder()
+                        .setWorkerId(workerId)
+                        .setFirstFailure(failure.getMessage().replace("\n", ": ")));
+    }
+
+    /** The failures of a worker that was left out have a notice already. */
+    static List<String> listNotices(CampaignRecord.Builder record, TargetChecks targetChecks) {
+        List<RetriedPassRecord> passes = record.getRetriedPassesList().stream()
+                .filter(each -> !targetChecks.hasProblem(each.getWorkerId()))
+                .toList();
+        return passes.isEmpty()
                 ? List.of()
                 : List.of("experiments that got no usable answer, and then passed in a new process: "
-                        + record.getRetriedPassCount() + "; at the first, " + record.getFirstRetriedFailure());
+                        + passes.stream()
+                                .mapToInt(RetriedPassRecord::getExperimentCount)
+                                .sum()
+                        + "; at the first, " + passes.get(0).getFirstFailure());
     }
 }

@@ -242,6 +242,12 @@ public final class TargetChecks {
     }
 
     /** Names the workers whose last run had a problem, unless the target has never passed. */
+    /** Returns whether a notice says that the worker was left out. */
+    boolean hasProblem(String workerId) {
+        WorkerCheck check = checksByWorkerId.get(workerId);
+        return check != null && !check.getProblem().isEmpty();
+    }
+
     List<String> listNotices() {
         List<String> notices = new ArrayList<>();
         if (record.getHasPassed() && summary.getStopReason() != StopReason.STOP_REASON_MIXED_VERSIONS) {
