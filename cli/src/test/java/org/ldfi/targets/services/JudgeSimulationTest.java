@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -137,9 +140,56 @@ class JudgeSimulationTest {
         assertThat(runCampaign(spec)).isEqualTo(runCampaign(spec));
     }
 
-    /** Searches as a campaign with one fault does: it confirms each failure, and starts again after an invalidation. */
-    private CampaignResult runCampaign(SystemSpec spec) throws TargetException {
+    static IntStream generateStallMasks() {
+        return IntStream.range(0, 1 << Integer.getInteger("fuzz.stallBits", 4));
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateStallMasks")
+    void aRefreshAfterIdleTimeGetsItsFaultWhicheverRequestsStall(int stallMask) throws TargetException {
+        CampaignResult result = runStalledCampaign(stallMask, true);
+
+        assertThat(result.failuresByFault()).as("%s", result).containsKey(Fault.parse("error:store.get.login@1"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateStallMasks")
+    void aCorrectRefreshAfterIdleTimePassesWhicheverRequestsStall(int stallMask) throws TargetException {
+        CampaignResult result = runStalledCampaign(stallMask, false);
+
+        assertThat(result.failuresByFault()).isEmpty();
+        assertThat(result.flakinessByFault()).isEmpty();
+        assertThat(result.gapMessages()).isEmpty();
+    }
+
+    /** Bit n of {@code stallMask} stalls the campaign's request n + 1, which is the first that can follow another. */
+    private CampaignResult runStalledCampaign(int stallMask, boolean isDefective) throws TargetException {
+        Duration window = Duration.ofSeconds(2);
+        SystemSpec spec = new SystemSpec(
+                1,
+                SystemSpec.Behavior.COLD_CACHE,
+                isDefective,
+                2,
+                window.multipliedBy(9).dividedBy(10),
+                window,
+                window.multipliedBy(2),
+                0,
+                false,
+                false);
         SimulatedSystem system = new SimulatedSystem(spec, directory);
+        BitSet stalledIndexes = BitSet.valueOf(new long[] {2L * stallMask});
+        AtomicInteger requestCount = new AtomicInteger();
+        system.frontFactory = (owner, ownSpec) ->
+                new LoginFront(owner, ownSpec, () -> stalledIndexes.get(requestCount.getAndIncrement()));
+        return runCampaign(spec, system);
+    }
+
+    private CampaignResult runCampaign(SystemSpec spec) throws TargetException {
+        return runCampaign(spec, new SimulatedSystem(spec, directory));
+    }
+
+    /** Searches as a campaign with one fault does: it confirms each failure, and starts again after an invalidation. */
+    private CampaignResult runCampaign(SystemSpec spec, SimulatedSystem system) throws TargetException {
         try (ServiceEnvironment environment = new ServiceEnvironment(
                 ServicesReader.parse(spec.formatServicesFile(), "services.yaml", directory), system)) {
             FakeCampaignLog log = new FakeCampaignLog();

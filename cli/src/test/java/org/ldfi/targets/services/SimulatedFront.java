@@ -6,9 +6,10 @@ import java.util.Set;
 import org.ldfi.targets.services.SystemSpec.Behavior;
 
 /** One process of the entry service of a {@link SimulatedSystem}. A restart replaces it. */
-final class SimulatedFront {
-    private static final int OK = 200;
-    private static final int ERROR = 500;
+class SimulatedFront {
+    static final int OK = 200;
+    static final int ERROR = 500;
+
     private static final Duration TIMER_INTERVAL = Duration.ofMillis(250);
 
     final Set<String> corruptedOrders = new HashSet<>();

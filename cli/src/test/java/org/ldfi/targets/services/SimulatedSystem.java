@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.ldfi.targets.external.ShellCommand;
 import org.ldfi.targets.services.config.ServicesFile;
@@ -36,6 +37,9 @@ final class SimulatedSystem implements ServiceHost, ServiceProcesses, SimulatedP
     final VirtualTime time = new VirtualTime();
     final SplittableRandom random;
     boolean isBackupDeadlocked;
+
+    /** Creates each process of the entry service. */
+    BiFunction<SimulatedSystem, SystemSpec, SimulatedFront> frontFactory = SimulatedFront::new;
 
     private final SystemSpec spec;
     private final Path scratchDirectory;
@@ -93,7 +97,7 @@ final class SimulatedSystem implements ServiceHost, ServiceProcesses, SimulatedP
         time.sleep(START_TIME);
         for (Instance instance : instances) {
             runningInstances.add(instance.name());
-            front = instance.name().equals(FRONT) ? new SimulatedFront(this, spec) : front;
+            front = instance.name().equals(FRONT) ? frontFactory.apply(this, spec) : front;
             onListening.accept(instance);
         }
     }

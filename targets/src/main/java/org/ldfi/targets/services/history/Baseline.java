@@ -30,7 +30,7 @@ import org.ldfi.model.Request;
  * @param hasOneShape whether all runs are alike, apart from the replicas that they used
  * @param rareRunIndexes the runs that were the first to make some call and that no predecessor announces, as with the flush of a batch
  * @param callKeys the keys of the {@linkplain Observation#collectDistinctCalls distinct calls} of all runs
- * @param idleTime zero, or the idle time after which one of {@code runs} made a call that most others did not
+ * @param idleTime zero, or the idle time after which one of {@code runs} made a call that a request without idle time may lack
  */
 public record Baseline(
         List<Observation> runs,

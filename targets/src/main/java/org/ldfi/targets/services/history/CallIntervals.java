@@ -11,6 +11,7 @@ public final class CallIntervals {
     private final Map<String, Long> lastNanosByKey = new HashMap<>();
     private long previousEndNanos;
     private long maxIntervalNanos;
+    private long minRunIntervalNanos = Long.MAX_VALUE;
     private Set<String> previousKeys = Set.of();
 
     /** {@code startNanos} precedes the start of the system. */
@@ -28,8 +29,15 @@ public final class CallIntervals {
             }
             lastNanosByKey.put(key, previousEndNanos);
         }
+        minRunIntervalNanos =
+                isFirstRun ? minRunIntervalNanos : Math.min(minRunIntervalNanos, endNanos - previousEndNanos);
         previousKeys = callKeys;
         previousEndNanos = endNanos;
+    }
+
+    /** Returns the least time between the ends of two consecutive runs. Requires two runs. */
+    public Duration getMinRunInterval() {
+        return Duration.ofNanos(minRunIntervalNanos);
     }
 
     public Duration getMaxInterval() {

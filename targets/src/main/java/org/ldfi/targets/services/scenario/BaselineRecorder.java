@@ -183,7 +183,7 @@ public record BaselineRecorder(ServiceEnvironment environment, ExperimentAttempt
                 learnFirstRunMasks(lease, typicalRuns);
                 Duration idleTime =
                         Collections.max(List.of(environment.file.timing().lateWindow(), intervals.getMaxInterval()));
-                Observation idleRun = needsIdleRun(baseline) ? recordIdleRun(lease, runs, idleTime) : null;
+                Observation idleRun = recordIdleRun(lease, typicalRuns, intervals, idleTime);
                 if (idleRun != null && hasPaused.getAsBoolean()) {
                     pauseCount++;
                     recoverFromPause(sandbox);
@@ -222,40 +222,60 @@ public record BaselineRecorder(ServiceEnvironment environment, ExperimentAttempt
         }
     }
 
-    /** A rare call, or one of the first request alone, may depend on the time since the last request, as the refresh of a token does. */
-    private boolean needsIdleRun(Baseline baseline) {
-        Set<String> laterKeys = baseline.getLastRun().collectDistinctCalls().keySet();
-        return (environment.getProfile().hasRareCall()
-                        || !baseline.rareRunIndexes().isEmpty()
-                        || !laterKeys.containsAll(
-                                baseline.getFirstRun().collectDistinctCalls().keySet()))
-                && !environment.file.timing().lateWindow().isZero();
-    }
-
-    /** Sends the request after {@code idleTime}. Returns that run if it passes with a call that most of {@code runs} lack. */
-    private @Nullable Observation recordIdleRun(Lease lease, List<Observation> runs, Duration idleTime)
+    /**
+     * Returns a run after {@code idleTime} with a call that may depend on the time since the last request, as the refresh of a token does; or null.
+     * A stall has the effect of idle time, so any of {@code runs} may have such a call, and all of them if each was slow.
+     */
+    private @Nullable Observation recordIdleRun(
+            Lease lease, List<Observation> runs, CallIntervals intervals, Duration idleTime)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        // After the earlier runs, a call that depends on the number of requests could pass for one that follows idle
-        // time.
-        Observation idleRun = executeFirstRun(lease);
-        if (idleRun.failure() == null) {
-            attempt.awaitTime(idleTime);
-            idleRun = executeRun(lease);
-        }
-        if (idleRun.failure() != null) {
-            environment.failures.addFailure(experiment, idleRun.failure(), "no fault was injected");
-            return null;
-        }
-        environment.names.learnMasks(runs.get(runs.size() - 1), idleRun);
-        attempt.checkCurrent();
-        List<String> earlierKeys = runs.stream()
+        Duration window = environment.file.timing().lateWindow();
+        List<String> keys = runs.stream()
                 .flatMap(run -> run.collectDistinctCalls().keySet().stream())
                 .toList();
-        return idleRun.slowPath() == null
-                        && idleRun.collectDistinctCalls().keySet().stream()
-                                .anyMatch(key -> 2 * Collections.frequency(earlierKeys, key) < runs.size())
-                ? idleRun
-                : null;
+        Set<String> regularKeys =
+                new HashSet<>(intervals.getMinRunInterval().compareTo(window.dividedBy(2)) > 0 ? List.of() : keys);
+        runs.stream()
+                .skip(1)
+                .forEach(run -> regularKeys.retainAll(run.collectDistinctCalls().keySet()));
+        if (window.isZero()
+                || (regularKeys.containsAll(keys) && !environment.getProfile().hasRareCall())) {
+            return null;
+        }
+        Observation idleRun = executeSecondRun(lease, runs, idleTime);
+        if (idleRun == null) {
+            return null;
+        }
+        Set<String> idleKeys = new HashSet<>(idleRun.collectDistinctCalls().keySet());
+        idleKeys.removeAll(regularKeys);
+        boolean needsIdleTime = idleKeys.stream().anyMatch(key -> 2 * Collections.frequency(keys, key) < runs.size());
+        // A stall can also meet a control run.
+        for (int startCount = 0; !needsIdleTime && !idleKeys.isEmpty() && startCount < MAX_START_COUNT; startCount++) {
+            Observation control = executeSecondRun(lease, runs, Duration.ZERO);
+            needsIdleTime =
+                    control != null && !control.collectDistinctCalls().keySet().containsAll(idleKeys);
+        }
+        return needsIdleTime ? idleRun : null;
+    }
+
+    /**
+     * Returns the second run after a start, which follows the first after {@code idleTime}; or null after a failure or a timeout. After
+     * {@code earlierRuns}, a call that depends on the number of requests could pass for one that follows idle time.
+     */
+    private @Nullable Observation executeSecondRun(Lease lease, List<Observation> earlierRuns, Duration idleTime)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        Observation run = executeFirstRun(lease);
+        if (run.failure() == null) {
+            attempt.awaitTime(idleTime);
+            run = executeRun(lease);
+        }
+        if (run.failure() != null) {
+            environment.failures.addFailure(experiment, run.failure(), "no fault was injected");
+            return null;
+        }
+        environment.names.learnMasks(earlierRuns.get(earlierRuns.size() - 1), run);
+        attempt.checkCurrent();
+        return run.slowPath() == null ? run : null;
     }
 
     /** If most runs are alike, leaves out those that differ only in retries, as after a timeout that no proxy noticed. */
