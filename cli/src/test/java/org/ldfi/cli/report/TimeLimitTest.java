@@ -103,23 +103,37 @@ class TimeLimitTest {
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(15));
     }
 
+    /** With one copy, the window of the baseline precedes the campaign. */
     @Test
     void baselineOfServicesEndsWithTheDuration() throws Exception {
-        Path file =
-                Files.writeString(Files.createDirectory(root.resolve("system")).resolve("services.yaml"), """
+        Run run = assertLongWindowEnds(1);
+
+        assertThat(run.invocation().err())
+                .contains("--max-duration ended before the target had finished its runs with no faults");
+    }
+
+    /** With several copies it is part of the campaign, so the duration ends in it or, on a slow machine, before the campaign. */
+    @Test
+    void deferredWindowOfServicesEndsWithTheDuration() throws Exception {
+        assertLongWindowEnds(2);
+    }
+
+    private Run assertLongWindowEnds(int copyCount) throws Exception {
+        Path file = Files.writeString(
+                Files.createDirectory(root.resolve("system")).resolve("services.yaml"), """
                 version: 1
                 late_window_ms: 600000
+                copies: %d
                 request: {service: front, path: /}
                 services:
                   front: {start: 'exec python3 -m http.server --bind 127.0.0.1 $PORT'}
-                """);
+                """.formatted(copyCount));
 
         Run run = new Campaigns(root).run("out", "--services", file, "--max-duration=3s");
 
-        assertThat(run.invocation().assertExitCode(ExitCode.INCOMPLETE).err())
-                .contains("--max-duration ended before the target had finished its runs with no faults")
-                .doesNotContain("no usable answer");
+        assertThat(run.invocation().assertExitCode(ExitCode.INCOMPLETE).err()).doesNotContain("no usable answer");
         assertThat(run.invocation().out()).contains("INCOMPLETE (max-duration)");
+        return run;
     }
 
     @ParameterizedTest
