@@ -36,9 +36,26 @@ With lanes alone, on 32 idle cores, monzo-ledger took 91 s. finagle-hydration, i
 | Only two passes of narrowing for open pools | 30 to 20 CPU s on istio-layered, and no gain on the others. One pass was far worse. |
 | Not storing a summary that a slot only passes on | 13% fewer ints, in equal time. |
 
-**A cost without lanes.** One case of `WitnessListingTest`, a tiny mesh with two counters under a hundredth of the work limit, took about 75,000 jobs in 0.5.0. With lanes turned off it now exceeds the
-harness's limit of 100,000, because its listings of size 3 have up to three times the jobs. With that limit raised, it equals the oracle after 215 s. Separate groups of hypotheses, unshortened jobs and a work limit on listings ahead changed nothing, so
-the earlier stop at undecided families is the likely cause. With lanes, which only tests turn off, it takes about 2,000 jobs and 27 s against 200 s, and the test runs it that way.
+## A small program always gets a cover
+
+One case of `WitnessListingTest` (seed 32: two counters, nine thresholds, no lanes, a hundredth of the work limit) went from about 75,000 jobs in 0.5.0 to over the harness's limit of 100,000.
+The early stop was the cause. A family without a cover passes its wide windows on to its parts, and its regions are not restricted to the faults that reach the goal, so it divides further.
+Separate groups of hypotheses, unshortened jobs and a work limit on listings ahead had changed nothing.
+
+With at most 16 thresholds, the passes now go on to a cover. Single runs on a loaded machine; the meshes ran with three faults and lanes. Work is in millions of ints.
+
+| case | thresholds | early stop | cover |
+| --- | --- | --- | --- |
+| Seed 32 without lanes: jobs of its first two listings of size 3 | 9 | 16,426 and over 19,000 | 1,624 and 4,256 |
+| The same, all jobs | 9 | over 100,000 | 19,180 |
+| Seed 32 with lanes: families, and work | 9 | 17,292, 393 | 5,894, 408 |
+| playback-small: work | 5 | 73 | 86 |
+| grpc-scatter-small | 7 | 20 | 25 |
+| hedge-above-counter | 9 | 206 | 216 |
+| first-night-saga-small | 15 | 80 | 61 |
+| istio-layered-small | 24 | 81 | 285 |
+
+So with lanes a cover neither gains nor loses much up to 15 thresholds, and at 24 it costs over three times the work. Programs with more than 16 are searched as before.
 
 ## What stands in the way
 

@@ -18,25 +18,22 @@ class WitnessListingTest {
             DifferentialCase::generateWriteCase,
             DifferentialCase::generateManyClassCase,
             DifferentialCase::generateVersion2Case);
-    /** Without lanes and with a tiny work limit, this case needs over 100,000 jobs; journal/windows-from-none.md. */
-    private static final long SEED_THAT_NEEDS_LANES = 32;
 
     @Test
     void listingsByGroupsOfHypothesesGiveTheAnswerOfTheOracle() {
-        checkCases(JobLimits.DIVIDED_LISTINGS, CASE_COUNT);
+        checkCases(JobLimits.DIVIDED_LISTINGS);
     }
 
     @Test
     void listingsInLanesGiveTheAnswerOfTheOracle() {
-        checkCases(JobLimits.LISTINGS, CASE_COUNT / 2);
+        checkCases(JobLimits.LISTINGS);
     }
 
-    private static void checkCases(JobLimits limits, long caseCount) {
-        List<DifferentialCase.Summary> summaries = LongStream.range(FIRST_SEED, FIRST_SEED + caseCount)
+    private static void checkCases(JobLimits limits) {
+        List<DifferentialCase.Summary> summaries = LongStream.range(FIRST_SEED, FIRST_SEED + CASE_COUNT)
                 .parallel()
                 .mapToObj(WitnessListingTest::generateCase)
-                .map(each -> each.checkAndDescribe(checked ->
-                        checked.checkCase(checked.seed() == SEED_THAT_NEEDS_LANES ? JobLimits.LISTINGS : limits)))
+                .map(each -> each.checkAndDescribe(checked -> checked.checkCase(limits)))
                 .toList();
 
         assertThat(summaries).anyMatch(summary -> summary.failingSetCount() > 0);

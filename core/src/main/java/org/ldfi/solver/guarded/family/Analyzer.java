@@ -26,6 +26,9 @@ final class Analyzer {
     /** With at most this many windows, a cover costs little more than an analysis without one, and it restricts the regions. */
     private static final int FEW_WINDOW_COUNT = 4;
 
+    /** A program with at most this many thresholds always gets a cover, whose narrower windows save more divisions than they cost; journal/windows-from-none.md. */
+    private static final int FEW_THRESHOLD_COUNT = 16;
+
     /** A pass opens this many windows, or as many as are open. A few usually show that a family is undecided. */
     private static final int MIN_NEW_WINDOW_COUNT = 24;
 
@@ -39,12 +42,17 @@ final class Analyzer {
     private final RunGraph graph;
     private final MaxCounts maxCounts;
 
+    /** An undecided family with more windows gets no cover. */
+    private final int maxCoverWindowCount;
+
     Analyzer(Program program, RunGraph graph) {
         this.graph = graph;
         evaluator = new Evaluator(program, graph);
         attributeRanking = new AttributeRanking(program);
         maxCounts = new MaxCounts(program, graph);
         counterBounds = new CounterBounds(program, graph);
+        maxCoverWindowCount =
+                program.targetThresholdCount <= FEW_THRESHOLD_COUNT ? Integer.MAX_VALUE : FEW_WINDOW_COUNT;
     }
 
     /**
@@ -121,7 +129,7 @@ final class Analyzer {
         }
         return analysis.isCover()
                         && analysis.mayReachGoal()
-                        && !(hasOpenPool && analysis.windows().size() > FEW_WINDOW_COUNT)
+                        && !(hasOpenPool && analysis.windows().size() > maxCoverWindowCount)
                 ? analyzeFactors(factors, classes, analysis.windows(), true)
                 : analysis;
     }
@@ -136,7 +144,7 @@ final class Analyzer {
             boolean isUndecided = analysis.mayReachGoal()
                     && (Family.hasOpenPool(factors)
                             || (!analysis.otherSlots().isEmpty() && Family.hasSeveralAttempts(factors)));
-            if (isUndecided && windows.size() - finalCount > FEW_WINDOW_COUNT) {
+            if (isUndecided && windows.size() - finalCount > maxCoverWindowCount) {
                 return analysis.withoutCover();
             }
             int table = evaluator.evaluateRoot(regions, windows);
@@ -146,7 +154,7 @@ final class Analyzer {
             }
             Windows reachable =
                     bounds.selectThresholds(isFinal.negate().and(maxCounts.findReachableThresholds(slots, true)));
-            if (isUndecided && reachable.size() > FEW_WINDOW_COUNT) {
+            if (isUndecided && reachable.size() > maxCoverWindowCount) {
                 return analysis.withoutCover();
             }
             Windows widened = pass < MAX_PASS_COUNT
