@@ -211,8 +211,8 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
         SearchAssertions.assertFindingsReplay(search, target);
         SearchAssertions.assertCausesMatchRuns(search, target);
         SearchAssertions.assertAffectedRequestsMatchSets(search);
-        if (seed % 4 == 0 && !campaign.hasDelays()) {
-            SearchAssertions.assertReplicaAgrees(search, campaign.getAppliedResults());
+        if (seed % 4 == 0) {
+            SearchAssertions.assertReplicaAgrees(search, campaign);
         }
         return summarizeSearch(search, answers);
     }

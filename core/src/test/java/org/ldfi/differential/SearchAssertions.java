@@ -19,7 +19,6 @@ import org.ldfi.solver.FailingSet;
 import org.ldfi.solver.Finding;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
-import org.ldfi.solver.TaskResult;
 
 /** Properties that every finished search has. */
 public final class SearchAssertions {
@@ -106,10 +105,10 @@ public final class SearchAssertions {
         });
     }
 
-    /** A second coordinator that applies the same results reaches the same state. */
-    public static void assertReplicaAgrees(Search search, List<TaskResult> results) {
+    /** A second coordinator that applies the same results and delays reaches the same state. */
+    public static void assertReplicaAgrees(Search search, SimulatedCampaign campaign) {
         Search replica = new Search(search.getOptions(), Search.UNLIMITED_EXPERIMENTS);
-        results.forEach(replica::applyResult);
+        campaign.replayInputs(replica);
         assertThat(replica.getProgress()).as("the replica's progress").isEqualTo(search.getProgress());
         assertThat(replica.getFindings()).as("the replica's findings").isEqualTo(search.getFindings());
         assertThat(replica.getDeltas(0, replica.getLineageVersion())

@@ -34,6 +34,8 @@ public final class SimulatedCampaign {
     private final TaskQueue queue = new TaskQueue();
     private final List<TaskResult> undeliveredResults = new ArrayList<>();
     private final List<TaskResult> appliedResults = new ArrayList<>();
+    /** The results and the delays, in the order in which the search got them. */
+    private final List<Consumer<Search>> appliedInputs = new ArrayList<>();
     /** The results of delayed experiments, each with the lineage version at its delay. */
     private final List<DelayedResult> delayedResults = new ArrayList<>();
 
@@ -63,10 +65,6 @@ public final class SimulatedCampaign {
     public SimulatedCampaign delayExperiments() {
         delaysExperiments = true;
         return this;
-    }
-
-    public boolean hasDelays() {
-        return delaysExperiments;
     }
 
     /** Returns the number of delayed results that arrived after a later round had started. */
@@ -105,6 +103,16 @@ public final class SimulatedCampaign {
         return appliedResults;
     }
 
+    /** Gives {@code replica} the inputs that the search has got, as a replay of the log does. */
+    public void replayInputs(Search replica) {
+        appliedInputs.forEach(input -> input.accept(replica));
+    }
+
+    private void applyInput(Consumer<Search> input) {
+        appliedInputs.add(input);
+        input.accept(search);
+    }
+
     private void dispatchTask(Task task) {
         jobCount += task instanceof Task.Solve ? 1 : 0;
         do {
@@ -117,7 +125,7 @@ public final class SimulatedCampaign {
                     undeliveredResults.remove(undeliveredResults.size() - 1),
                     run.purpose(),
                     search.getLineageVersion()));
-            search.markDelayed(task.id());
+            applyInput(receiver -> receiver.markDelayed(task.id()));
         }
     }
 
@@ -149,6 +157,6 @@ public final class SimulatedCampaign {
         TaskResult result =
                 random.nextInt(10) == 0 ? undeliveredResults.get(lastIndex) : undeliveredResults.remove(lastIndex);
         appliedResults.add(result);
-        search.applyResult(result);
+        applyInput(receiver -> receiver.applyResult(result));
     }
 }

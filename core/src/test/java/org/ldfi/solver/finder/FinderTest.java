@@ -196,7 +196,7 @@ class FinderTest {
         campaign.runToEnd(unused -> {});
 
         assertThat(hasRunFinder(search)).isTrue();
-        SearchAssertions.assertReplicaAgrees(search, campaign.getAppliedResults());
+        SearchAssertions.assertReplicaAgrees(search, campaign);
     }
 
     @Test
