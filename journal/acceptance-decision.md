@@ -20,7 +20,10 @@ follow from that result. Symptoms are compared on the same experiment, which the
 command repeats up to 16 runs and one trace for each accepted finding.
 
 **Check.** `GeneratedAcceptancesTest` accepts everything on a generated mesh, varies workers, order, users, scope and warm start, and then mutates the mesh. The
-exhaustive search says whether the build must fail. The old code failed 5 of the first 20 seeds. SEEDS
+exhaustive search says whether the build must fail. The old code failed 5 of the first 20 seeds. Of 1,000 seeds the new code passed 999. In the other, a finding needed no fault in one
+flow and a fault in another. The test had accepted it by its problem, which by design does not suffice. By its own id, the rewritten `accept` then wrote only one of its two
+entries, which was a bug and is fixed. A second test varies the nights of hostile and counter meshes, also with
+plain evidence; it passed 80 seeds.
 
 **What stays.** A count that changes only in a run outside the pin's 64, or 16. The set of an unpinned request that is no smaller than the pinned ones and fails no pinned
 request; at most 8 such sets are tried on a pinned request that the sample lacks.

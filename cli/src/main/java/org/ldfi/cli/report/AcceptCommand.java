@@ -20,7 +20,6 @@ import org.ldfi.report.compare.Acceptance;
 import org.ldfi.report.compare.FindingProfile;
 import org.ldfi.report.compare.Pin;
 import org.ldfi.report.store.AtomicFiles;
-import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.text.Formats;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -66,11 +65,18 @@ public final class AcceptCommand extends Subcommand {
 
     @Override
     public Integer call() {
-        List<CampaignDirectory> parts = StoredParts.open(path, getErr()).parts();
-        List<Acceptance> entries = Files.exists(acceptedFile) ? AcceptedFindingsFile.read(acceptedFile) : List.of();
+        AcceptableIds ids = new AcceptableIds(StoredParts.open(path, getErr()).parts());
+        ids.resolveId(path, id.toLowerCase(Locale.ROOT), readEntries()).forEach(entryId -> writeEntry(entryId, ids));
+        return ExitCode.OK;
+    }
+
+    private List<Acceptance> readEntries() {
+        return Files.exists(acceptedFile) ? AcceptedFindingsFile.read(acceptedFile) : List.of();
+    }
+
+    private void writeEntry(String entryId, AcceptableIds ids) {
+        List<Acceptance> entries = readEntries();
         LockFile lockFile = LockFile.read(acceptedFile, entries);
-        AcceptableIds ids = new AcceptableIds(parts);
-        String entryId = ids.resolveId(path, id.toLowerCase(Locale.ROOT), entries);
         Acceptance acceptance = createEntry(
                 entryId,
                 entries.stream()
@@ -99,7 +105,6 @@ public final class AcceptCommand extends Subcommand {
             getOut().println("The campaign has not searched all of its fault sets. If a later night finds others,"
                     + " accept it again from that night.");
         }
-        return ExitCode.OK;
     }
 
     /** An atomic write would replace a symbolic link, and leave the file that it names unchanged. */

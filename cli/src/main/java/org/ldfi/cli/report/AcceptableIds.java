@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.ldfi.model.InputException;
 import org.ldfi.report.compare.Acceptance;
@@ -22,8 +23,8 @@ import org.ldfi.report.text.Formats;
 /** The ids that the reports of a campaign's parts offer for acceptance: those of findings, of problems and of earlier requests. */
 final class AcceptableIds {
     private final List<CampaignDirectory> parts;
-    /** An id differs from its entry's only for a finding that needs no fault. */
-    private final Map<String, String> entryIdsById = new TreeMap<>();
+    /** An id differs from its entry's only for a finding that needs no fault. One that needs none in only some parts has two. */
+    private final Map<String, Set<String>> entryIdsById = new TreeMap<>();
 
     private final Map<String, Set<CampaignDirectory>> partsByEntryId = new HashMap<>();
     private final Set<String> requestIds = new HashSet<>();
@@ -41,7 +42,7 @@ final class AcceptableIds {
                 .toList();
         Stream.concat(part.readResult().findings().stream(), carried.stream()).forEach(finding -> {
             String entryId = finding.faults().size() == 0 ? Acceptance.computeFaultFreeId(finding) : finding.id();
-            entryIdsById.merge(finding.id(), entryId, (first, second) -> first.equals(second) ? first : finding.id());
+            entryIdsById.computeIfAbsent(finding.id(), id -> new TreeSet<>()).add(entryId);
             addId(entryId, part);
         });
         ProblemFile.read(part).ifPresent(file -> file.problems().forEach(problem -> addId(problem.id(), part)));
@@ -53,16 +54,16 @@ final class AcceptableIds {
     }
 
     private void addId(String id, CampaignDirectory part) {
-        entryIdsById.putIfAbsent(id, id);
+        entryIdsById.computeIfAbsent(id, key -> new TreeSet<>()).add(id);
         partsByEntryId.computeIfAbsent(id, key -> new LinkedHashSet<>()).add(part);
     }
 
     /**
-     * Returns the id of the entry for the only id that starts with {@code prefix}. A problem, or one of {@code entries}, may also
+     * Returns the ids of the entries for the only id that starts with {@code prefix}. A problem, or one of {@code entries}, may also
      * have an id of an earlier night.
      */
-    String resolveId(Path path, String prefix, List<Acceptance> entries) {
-        List<String> matches = entryIdsById.entrySet().stream()
+    Set<String> resolveId(Path path, String prefix, List<Acceptance> entries) {
+        List<Set<String>> matches = entryIdsById.entrySet().stream()
                 .filter(entry -> !prefix.isEmpty() && entry.getKey().startsWith(prefix))
                 .map(Map.Entry::getValue)
                 .distinct()
@@ -73,7 +74,7 @@ final class AcceptableIds {
         if (matches.isEmpty()
                 && (prefix.startsWith(Problem.ID_PREFIX)
                         || entries.stream().map(Acceptance::id).anyMatch(prefix::equals))) {
-            return prefix;
+            return Set.of(prefix);
         }
         throw new InputException(path + ": " + (matches.isEmpty() ? "unknown" : "ambiguous") + " id '" + prefix + "'; '"
                 + Formats.formatShortCommand("show", path) + "' lists the problems");

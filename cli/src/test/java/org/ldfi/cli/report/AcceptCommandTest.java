@@ -110,6 +110,22 @@ class AcceptCommandTest {
     }
 
     @Test
+    void findingThatNeedsNoFaultInOneFlowIsAcceptedInBoth() {
+        String mesh = """
+                version: 2
+                flows:
+                  buy: {entry: {call: shop.buy}, expect: {counters: {charges: {max: 0}}}}
+                  rent: {entry: {call: shop.buy, attempts: 2}, expect: {counters: {charges: {max: 1}}}}
+                scopes: {responses: {max_faults: 1, fault_kinds: [drop-response]}}
+                services: {shop: {endpoints: {buy: {steps: [{increment: charges}]}}}}
+                """;
+
+        nights.acceptFindings(nights.runMesh(mesh).path());
+
+        assertNight(nights.runMesh(mesh), ExitCode.OK);
+    }
+
+    @Test
     void symbolicLinkToTheFileStaysALink() throws IOException {
         Run monday = nights.runMesh(TWO_PROBLEM_MESH, "--max-faults=1");
         Path target = Files.move(nights.getAcceptedFile(), root.resolve("shared.yaml"));

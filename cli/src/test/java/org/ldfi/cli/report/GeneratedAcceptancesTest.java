@@ -144,7 +144,11 @@ class GeneratedAcceptancesTest {
                         .filter(problem -> !problemIds.contains(problem.id()))
                         .forEach(problem -> problemIds.add(problem.id())));
         Collections.shuffle(problemIds, random);
-        if (random.nextBoolean()) {
+        // The id of a problem does not accept a finding that needs no fault.
+        boolean needsFaults = Nights.listParts(path).stream()
+                .flatMap(part -> part.readResult().findings().stream())
+                .allMatch(finding -> finding.faults().size() > 0);
+        if (random.nextBoolean() && needsFaults) {
             problemIds.forEach(id -> nights.acceptId(path, id).assertExitCode(ExitCode.OK));
         } else {
             nights.acceptFindings(path);

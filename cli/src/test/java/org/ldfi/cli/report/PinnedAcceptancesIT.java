@@ -58,7 +58,7 @@ class PinnedAcceptancesIT {
     @Test
     @ExpectedFailure
     void anotherKeyWithoutAColonIsWorse() {
-        runSecondNight("!keycart keyprice", "alice", "keycart !keyprice", "alice", ExitCode.FINDINGS);
+        runSecondNight("!keycart", "alice", "!keyprice", "alice", ExitCode.FINDINGS);
     }
 
     @Test
