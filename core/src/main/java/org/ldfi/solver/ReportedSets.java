@@ -139,7 +139,12 @@ final class ReportedSets {
     /** Returns the sets of the compressed diagram {@code bytes} that are not listed. */
     FailingSetDiagram decodeDerivedSets(ByteString bytes) {
         FailingSetDiagram sets = DiagramCodec.decompressDiagram(bytes);
-        if (listedSets.countSets() == 0) {
+        // The difference costs several times as much as the decoding, and most diagrams have no listed set.
+        BiPredicate<FaultSet, Predicate<SetLabel>> subsetTest = sets.createSubsetTest(1);
+        if (getListedDiagram()
+                .streamSets()
+                .noneMatch(listed -> listed.faults().size() == 0
+                        || subsetTest.test(listed.faults(), label -> label.seed() == listed.seed()))) {
             return sets;
         }
         DiagramBuilder difference = new DiagramBuilder();
