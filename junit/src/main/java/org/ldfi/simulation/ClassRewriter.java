@@ -169,8 +169,8 @@ final class ClassRewriter {
     }
 
     private void rewriteFieldAccess(FieldInsnNode access) {
-        boolean isPolicyState = (className.equals(BREAKER_CLASS) && access.name.equals("stateReference"))
-                || (className.equals(BULKHEAD_CLASS) && access.name.equals("semaphore"));
+        boolean isPolicyState = (access.owner.equals(BREAKER_CLASS) && access.name.equals("stateReference"))
+                || (access.owner.equals(BULKHEAD_CLASS) && access.name.equals("semaphore"));
         if (isPolicyState && access.getOpcode() == Opcodes.GETFIELD && !method.name.equals("<init>")) {
             insertBefore(access, new InsnNode(Opcodes.DUP));
             insertAfter(

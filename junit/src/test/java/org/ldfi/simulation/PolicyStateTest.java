@@ -56,6 +56,16 @@ class PolicyStateTest {
     }
 
     @Test
+    void metricsOfABulkheadShowItsSimulatedPermits() {
+        assertThat(runService(() -> {
+                    Bulkhead bulkhead = createBulkhead(3, 0);
+                    Bulkhead.Metrics metrics = bulkhead.getMetrics();
+                    return context -> bulkhead.executeSupplier(() -> "free: " + metrics.getAvailableConcurrentCalls());
+                }))
+                .isEqualTo(new Run("free: 2", false));
+    }
+
+    @Test
     void crashReleasesThePermit() {
         SimulationTarget target = new SimulationTarget(simulation -> {
             Bulkhead bulkhead = createBulkhead(1, 0);
