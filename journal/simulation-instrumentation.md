@@ -22,9 +22,16 @@ A read of the clock makes the evidence unstructured, since no span shows what th
 
 Static fields are hooked only in the project's classes. Hooking all libraries would retransform nearly every class, and each cache of a library would end the prediction.
 
+## Numbers
+
+On 2 cores of a busy machine, the agent's start took 0.8 s. All 5,598 loadable classes of Guava, gRPC, Netty, Caffeine, Failsafe, Kotlin's library and Commons Collections passed the verifier with the project's hooks.
+The tests of the policies, clocks and threads pass with Resilience4j 2.1 to 2.3 on JDK 17, and with 2.4 on JDK 25. The jar has 36 MB.
+
 ## What failed
 
 - AssertJ throws the error of an inner assertion again from its own frames, so a correct `anySatisfy` failed. Only the first throw of an error is judged.
+- A retransformation cleared the breakpoints of the test class, as `jdb` showed. Under a debugger the agent now starts with JUnit's session, before that class is loaded.
+- The metrics of a bulkhead read its semaphore from an inner class, which first had no hook.
 - The JVM shows the class of a method reference to no transformer. References to clocks get another target, and those to executors get a proxy.
 
 ## What stays unseen

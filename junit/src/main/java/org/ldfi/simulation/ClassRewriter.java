@@ -207,6 +207,14 @@ final class ClassRewriter {
         } else if (signature.equals("java/util/Date.<init>()V")) {
             insertBefore(call, callHook(ClockHooks.class, "getCurrentTimeMs", "()J"));
             call.desc = "(J)V";
+        } else if (signature.startsWith("java/util/Calendar.getInstance(")) {
+            insertAfter(
+                    call,
+                    new InsnNode(Opcodes.DUP),
+                    callHook(ClockHooks.class, "adjustCalendar", "(Ljava/util/Calendar;)V"));
+        } else if (scope != Scope.RESILIENCE4J && signature.startsWith("java/time/Clock.system")) {
+            // The JDK's own code may read this clock, as in Clock.offset.
+            insertAfter(call, callHook(ClockHooks.class, "resolveClock", "(" + CLOCK + ")" + CLOCK));
         } else if (scope != Scope.RESILIENCE4J
                 && call.name.equals("now")
                 && NOW_METHOD.matcher(signature).matches()) {
@@ -226,7 +234,8 @@ final class ClassRewriter {
         if (!lambda.bsm.getName().equals("metafactory") || !(lambda.bsmArgs[1] instanceof Handle target)) {
             return;
         }
-        String hookName = findClockHook(target.getOwner() + "." + target.getName() + target.getDesc());
+        String signature = target.getOwner() + "." + target.getName() + target.getDesc();
+        String hookName = findClockHook(signature);
         if (hookName != null && target.getTag() != Opcodes.H_INVOKESPECIAL) {
             String descriptor = target.getDesc();
             if (target.getTag() != Opcodes.H_INVOKESTATIC) {
@@ -239,6 +248,16 @@ final class ClassRewriter {
             lambda.bsmArgs[1] = new Handle(
                     Opcodes.H_INVOKESTATIC, Type.getInternalName(ClockHooks.class), hookName, descriptor, false);
             hasChanged = true;
+        } else if (target.getDesc().startsWith("()")
+                && NOW_METHOD.matcher(signature).matches()) {
+            insertBefore(lambda, callHook(ClockHooks.class, "resolveClock", "()" + CLOCK));
+            lambda.desc = "(" + CLOCK + lambda.desc.substring(1);
+            lambda.bsmArgs[1] = new Handle(
+                    Opcodes.H_INVOKESTATIC,
+                    target.getOwner(),
+                    "now",
+                    "(" + CLOCK + target.getDesc().substring(1),
+                    false);
         } else if (ThreadHooks.needsCheck(target.getOwner(), target.getName(), target.getDesc())) {
             List<AbstractInsnNode> code = copyOperands(lambda.desc, target.getOwner() + "." + target.getName());
             code.addAll(restoreOperands(lambda.desc));

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneId;
+import java.util.Calendar;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,14 @@ public final class ClockHooks {
     }
 
     public static Clock resolveClock(Clock clock) {
-        return isReplaced(clock) ? Clock.fixed(getInstant(), clock.getZone()) : clock;
+        return isReplaced(clock) ? ((InstantSource) ClockHooks::getInstant).withZone(clock.getZone()) : clock;
+    }
+
+    /** {@code calendar} has just been created with the real time. */
+    public static void adjustCalendar(Calendar calendar) {
+        if (VirtualClock.CURRENT.get() != null) {
+            calendar.setTimeInMillis(getCurrentTimeMs());
+        }
     }
 
     public static void sleepThread(long durationMs) throws InterruptedException {

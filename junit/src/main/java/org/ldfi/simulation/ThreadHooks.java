@@ -26,7 +26,7 @@ public final class ThreadHooks {
             "java/util/concurrent/.*(\\(.*JLjava/util/concurrent/TimeUnit;\\)|\\.(await|park)(Nanos|Until)\\().*"
                     + "|.*\\.wait\\(JI?\\)V|java/lang/Thread\\.join\\([JL].*");
     private static final Pattern TIMED_WAIT_NAME =
-            Pattern.compile(".*\\.(await.*|poll.*|offer.*|try(Acquire|Lock)|get|wait|join|park(Nanos|Until))");
+            Pattern.compile(".*\\.((await|poll|offer)\\w*|try(Acquire|Lock)|get|wait|join|park(Nanos|Until))");
 
     private ThreadHooks() {}
 

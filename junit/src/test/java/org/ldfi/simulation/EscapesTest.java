@@ -10,7 +10,9 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.Calendar;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
@@ -67,6 +70,13 @@ class EscapesTest {
                 () -> clock.instant().toEpochMilli(),
                 () -> Instant.now().toEpochMilli(),
                 () -> new Date().getTime(),
+                () -> Calendar.getInstance().getTimeInMillis(),
+                () -> Clock.offset(Clock.systemUTC(), Duration.ofDays(1)).millis(),
+                () -> Stream.<OffsetDateTime>generate(OffsetDateTime::now)
+                        .findFirst()
+                        .orElseThrow()
+                        .toInstant()
+                        .toEpochMilli(),
                 () -> Duration.between(LocalDateTime.of(2000, 1, 1, 0, 0), LocalDateTime.now(clock))
                         .toMillis());
         List<Sleeper> sleepers = List.of(
