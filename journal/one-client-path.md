@@ -24,6 +24,18 @@ These were decided by reading and by the tests, and only the chosen ones were bu
 | A baseline with parts that was killed | It is refused until `report` has read its log, as an undivided one is. | Using its exported parts, as 0.6.0 did: the findings in the log leave the chain. |
 | Where the parts of a mesh rerun earlier findings | On the client, as before. An undivided campaign reruns on the cluster. | On the cluster: the driver would wait for capacity that its own parts hold. |
 
+## Cost
+
+Seconds for `run --workers 4` on an idle machine: median and range of three alternating runs. The later commit, 6f0835e2, also has other changes of 0.7.0.
+
+| campaign | 0.6.0 | 6f0835e2 |
+| --- | --- | --- |
+| `example.yaml`, undivided | 1.7 (1.5 to 1.9) | 1.8 (1.6 to 1.9) |
+| `storefront.yaml`, with parts | 2.3 (2.2 to 3.2) | 2.9 (2.4 to 3.0) |
+| 300 small parts | 19.1 (18.4 to 21.7) | 19.7 (18.2 to 21.5) |
+| The same with a baseline, whose inputs each part now stores first | 20.3 (19.1 to 23.2) | 22.4 (22.0 to 22.8) |
+| The same, already finished | 10.1 (10.0 to 11.4) | 8.0 (7.8 to 9.9) |
+
 ## A wrong guess
 
 The first recovery skipped every part with a complete result. An existing test showed that a complete result can have newer acceptances in `unfinished-run.json`, and a cluster
