@@ -90,6 +90,7 @@ final class ReplayCommand extends Subcommand {
         try (TargetFactory factory = targetOptions.createFactory(spec);
                 Target target = factory.openTarget()) {
             factory.setSampledRequests(directory.readManifest().options().requests());
+            factory.adoptLimits(directory.readResult().limits());
             Trace trace = Trace.runExperiment(target, finding.toExperiment());
             Judgement judgement = Objects.requireNonNull(trace.judgement());
             if (otherSpec == null) {

@@ -45,7 +45,10 @@ public interface TargetProvider {
             return false;
         }
 
-        /** Checks the answers so far, while no experiment runs. If they are invalid, a discovery starts the search again. */
+        /**
+         * Checks the answers so far, while no experiment runs. If they are invalid, a discovery starts the search again. Unless that is
+         * optional, it includes the answers of this worker's earlier factories and processes, which must have logged them.
+         */
         default void verifyAnswers() throws TargetException {}
 
         @Override

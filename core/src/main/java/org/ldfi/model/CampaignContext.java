@@ -9,6 +9,9 @@ import java.util.function.Predicate;
  * targets of all workers read it, also after a resume. Equal texts are logged once. No method blocks. Thread-safe.
  */
 public interface CampaignContext {
+    /** The kind of the {@link ScopeLimit} of each campaign that {@linkplain #requireOneMachine requires one machine}. */
+    String TURN_LIMIT_KIND = "machine-turns";
+
     List<Request> listRequests();
 
     /** Returns whether this process is the campaign's coordinator and its only worker. */

@@ -9,6 +9,7 @@ import java.util.function.DoubleFunction;
 import org.ldfi.model.CampaignContext;
 import org.ldfi.model.Fault;
 import org.ldfi.model.Request;
+import org.ldfi.model.ScopeLimit;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.build.BuildWatch;
@@ -25,6 +26,9 @@ public interface TargetFactory extends AutoCloseable {
 
     /** Names all requests of the campaign, for a target whose experiments also send the other ones. */
     default void setSampledRequests(List<Request> requests) {}
+
+    /** Makes the targets run as those of the ended campaign with the scope {@code limits} did. */
+    default void adoptLimits(List<ScopeLimit> limits) {}
 
     /** Gives the targets their {@code campaign}, before any is opened for it. */
     default void joinCampaign(CampaignContext campaign) {}

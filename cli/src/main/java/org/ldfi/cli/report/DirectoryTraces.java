@@ -40,6 +40,7 @@ final class DirectoryTraces {
             return action.apply(TraceSource.ofUnavailableTarget("the target does not start (" + e.getMessage() + ")"));
         }
         try (factory) {
+            factory.adoptLimits(directory.readResult().limits());
             TraceSource source = createSource(directory, factory, !spec.runsCommands())
                     .withModelCalls(() -> MeshCalls.listCalls(
                             spec, directory.readManifest().options().requests()));

@@ -24,6 +24,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.cli.LocalRerunner;
+import org.ldfi.model.CampaignContext;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Target;
 import org.ldfi.report.Report;
@@ -43,6 +44,7 @@ import org.ldfi.report.problem.Problem;
 import org.ldfi.report.problem.ProblemFile;
 import org.ldfi.report.store.AtomicFiles;
 import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.PartKey;
 import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.report.store.StopReason;
@@ -239,7 +241,8 @@ public final class ReportOptions {
     }
 
     /**
-     * Writes the reports of a campaign that has just ended. After a budget or a cancellation, no command runs again.
+     * Writes the reports of a campaign that has just ended. After a budget or a cancellation, no command runs again. Nor does
+     * one run for a target on which the machines of a cluster take turns, since this process has no turn.
      *
      * @param newRemainingMs gives the time that is left for runs of the target
      * @param rerunnerAdapter gives the campaign's rerunner from the one that uses this machine's traces
@@ -247,7 +250,9 @@ public final class ReportOptions {
     public Report writeReports(
             CampaignDirectory directory, LongSupplier newRemainingMs, UnaryOperator<Rerunner> rerunnerAdapter) {
         remainingMs = newRemainingMs;
-        boolean mayRunCommands = directory.readResult().stopReason() == StopReason.COMPLETE;
+        CampaignResult result = directory.readResult();
+        boolean mayRunCommands = result.stopReason() == StopReason.COMPLETE
+                && result.limits().stream().noneMatch(limit -> limit.kind().equals(CampaignContext.TURN_LIMIT_KIND));
         Function<TraceSource, Report> writer = source -> writeReports(
                 directory, source.withTimeLimit(remainingMs).withRecorder(recorder), rerunnerAdapter, givenAcceptances);
         return attachedFactory != null && mayRunCommands

@@ -185,6 +185,14 @@ def serve_log_file_cache(request: Request) -> int:
     return 200 if (SCRATCH_DIRECTORY / "items.log").exists() else 500
 
 
+def serve_write_once_cache(request: Request) -> int:
+    """Keeps the item in the working directory, and never writes it again."""
+    cache_file = Path("items")
+    if call_store(request) and not cache_file.exists():
+        cache_file.touch()
+    return 200 if cache_file.exists() else 500
+
+
 def serve_poisoned_cache(request: Request) -> int:
     """A failed call of plan `a` caches a value that only plan `b` cannot use."""
     if request.query.endswith("_b"):

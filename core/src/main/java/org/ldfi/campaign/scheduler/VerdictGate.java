@@ -137,7 +137,6 @@ final class VerdictGate {
                 StopProposal.Builder stop = StopProposal.newBuilder()
                         .setCampaignId(campaign.getId())
                         .setReason(spentBudget)
-                        .addAllLostWorkers(campaign.getVerifications().listLostWorkers(term.state.getMembership()))
                         .setMessage(describeDegradation(campaign));
                 proposeConclusion(campaign.getId(), Command.newBuilder().setStop(stop));
             } else if (hasConclusion && findUncheckedMembers(campaign).isEmpty()) {

@@ -311,7 +311,6 @@ public final class Campaign {
                 && (step.hasCurrentSearch()
                         || step.hasEndRecords()
                         || getForeignReplay().inheritStop(stop.getReason()))) {
-            verifications.removeLostWorkers(stop.getLostWorkersList());
             endCampaign(stop.getReason(), stop.getMessage(), step);
         }
     }
@@ -523,7 +522,6 @@ public final class Campaign {
                 .clearHasUnknownResult()
                 .clearWorkerShare()
                 .clearUnverifiedWorkers()
-                .clearHasLostVerification()
                 .clearRetriedPasses()
                 .setInheritedExperimentCount(data.getExperimentCount());
         return discardedCount;

@@ -23,9 +23,9 @@ public final class Discoveries {
     public static final long TASK_ID = -2;
 
     private static final ScopeLimit TURN_LIMIT = new ScopeLimit(
-            "machine-turns",
+            CampaignContext.TURN_LIMIT_KIND,
             "",
-            "changes to shared state by other campaigns, or by the services of a worker that was paused during its turn");
+            "changes to shared state by other campaigns, or by services that a paused or killed worker had not stopped when its turn ended");
 
     private final List<Discovery> discoveries = new ArrayList<>();
     private final Set<DiscoveryKey> keys = new HashSet<>();

@@ -41,18 +41,17 @@ final class VerdictHandler {
             summary.setCompleteUpTo(size);
             ProgressSampler.addSample(record, campaign.getSearch(), campaign.getElapsedMs(step.timeMs()));
         } else if (record.getLastResultIndex() <= proposal.getBarrierIndex()) {
-            verifications.removeLostWorkers(verifications.listLostWorkers(membership));
-            issueFinalVerdict(campaign.getSearch(), step);
+            issueFinalVerdict(campaign.getSearch(), membership, step);
         }
     }
 
-    private void issueFinalVerdict(Search search, Step step) {
+    private void issueFinalVerdict(Search search, Membership membership, Step step) {
         if (search.hasEmptyScope()) {
             summary.setCompleteUpTo(0).setHasEmptyScope(true);
             campaign.endCampaign(
                     StopReason.STOP_REASON_UNTESTED, ScopeCheck.describeEmptyScope(search.getOptions()), step);
         } else {
-            boolean isVerificationLate = verifications.isDue(step.timeMs()) && campaign.isOverTime(step.timeMs());
+            boolean isVerificationLate = verifications.isOverdue(membership, step.timeMs());
             summary.setCompleteUpTo(summary.getMaxFaults());
             campaign.endCampaign(
                     isVerificationLate ? StopReason.STOP_REASON_MAX_DURATION : StopReason.STOP_REASON_COMPLETE,

@@ -8,9 +8,7 @@ import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.Disposition;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.WorkerIdentity;
-import org.ldfi.campaign.proto.WorkerState;
 import org.ldfi.model.CoverageGap;
-import org.ldfi.model.ScopeLimit;
 import org.ldfi.solver.Search;
 
 /**
@@ -21,15 +19,12 @@ public final class Verifications {
     /** The task id of a lease that asks for a verification. */
     public static final long TASK_ID = -3;
 
-    private static final String KIND = "unverified-copies";
     private static final CoverageGap GAP = new CoverageGap(
-            KIND,
+            "unverified-copies",
             "",
             "the campaign ended before the check that copies of the services share no state."
                     + " So no size is complete, and a finding may come from runs that disturbed each other",
             "Allow more time, or set 'copies' in the services file");
-    private static final ScopeLimit LIMIT = new ScopeLimit(
-            KIND, "", "state that copies of the services shared in a process that stopped before the search ended");
 
     private final Campaign campaign;
     private final CampaignRecord.Builder record;
@@ -47,7 +42,7 @@ public final class Verifications {
 
     /** Returns whether {@code worker} has unverified results, and can still run the target. */
     public boolean needsVerification(WorkerIdentity worker) {
-        return !listStarts(worker).isEmpty() && !campaign.getTargetChecks().isUnableToRun(worker);
+        return hasUnverifiedResults(worker) && !campaign.getTargetChecks().isUnableToRun(worker);
     }
 
     /** Returns whether the end of the running campaign must wait for a verification. */
@@ -59,10 +54,10 @@ public final class Verifications {
 
     void applyReport(TaskReport report, WorkerIdentity worker, Disposition disposition) {
         if (report.getTaskId() == TASK_ID && !report.hasFailure()) {
-            if (!report.getNeedsVerification()) {
-                removeWorkers(List.of(worker));
-            }
-            removeLostWorkers(listStarts(worker));
+            List<WorkerIdentity> otherWorkers = record.getUnverifiedWorkersList().stream()
+                    .filter(other -> !other.getWorkerId().equals(worker.getWorkerId()))
+                    .toList();
+            record.clearUnverifiedWorkers().addAllUnverifiedWorkers(otherWorkers);
         } else if (report.getNeedsVerification()
                 && disposition == Disposition.DISPOSITION_COUNTED
                 && !record.getUnverifiedWorkersList().contains(worker)) {
@@ -70,32 +65,15 @@ public final class Verifications {
         }
     }
 
-    /** Returns the unverified workers that are no members any more. */
-    public List<WorkerIdentity> listLostWorkers(Membership membership) {
+    /** Returns whether the duration has ended before a verification that a member could have made. */
+    boolean isOverdue(Membership membership, long timeMs) {
+        return campaign.isOverTime(timeMs) && membership.streamMembers().anyMatch(this::hasUnverifiedResults);
+    }
+
+    /** Any start of a worker verifies the results of its earlier starts. */
+    private boolean hasUnverifiedResults(WorkerIdentity worker) {
         return record.getUnverifiedWorkersList().stream()
-                .filter(worker -> membership.getState(worker.getWorkerId()) != WorkerState.WORKER_STATE_LIVE)
-                .toList();
-    }
-
-    void removeLostWorkers(List<WorkerIdentity> workers) {
-        if (!workers.isEmpty()) {
-            record.setHasLostVerification(true);
-            removeWorkers(workers);
-        }
-    }
-
-    /** Returns the unverified starts of the process of {@code worker}. Only the latest one still has its answers. */
-    private List<WorkerIdentity> listStarts(WorkerIdentity worker) {
-        return record.getUnverifiedWorkersList().stream()
-                .filter(other -> other.getWorkerId().equals(worker.getWorkerId()))
-                .toList();
-    }
-
-    private void removeWorkers(List<WorkerIdentity> workers) {
-        List<WorkerIdentity> others = record.getUnverifiedWorkersList().stream()
-                .filter(worker -> !workers.contains(worker))
-                .toList();
-        record.clearUnverifiedWorkers().addAllUnverifiedWorkers(others);
+                .anyMatch(other -> other.getWorkerId().equals(worker.getWorkerId()));
     }
 
     /** States the missing verifications in the final {@code status}, if it has a conclusion that rests on them. */
@@ -106,9 +84,6 @@ public final class Verifications {
         }
         if (record.getUnverifiedWorkersCount() > 0) {
             status.getCoverageBuilder().addOpenGaps(CoverageCodec.encodeGap(GAP));
-        }
-        if (record.getHasLostVerification()) {
-            status.getCoverageBuilder().addLimits(CoverageCodec.encodeLimit(LIMIT));
         }
     }
 }

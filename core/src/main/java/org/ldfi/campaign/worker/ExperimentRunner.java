@@ -103,12 +103,8 @@ final class ExperimentRunner {
     private TaskReport.Builder verifyAnswers() throws TargetException {
         TargetPool.AcquiredTarget acquired = targets.acquireTarget(false);
         try {
-            // A factory that has replaced a failed one lacks the earlier answers.
-            boolean hasAnswers = acquired.factory().needsVerification();
-            if (hasAnswers) {
-                acquired.factory().verifyAnswers();
-            }
-            return TaskReport.newBuilder().setNeedsVerification(!hasAnswers);
+            acquired.factory().verifyAnswers();
+            return TaskReport.newBuilder();
         } finally {
             targets.releaseTarget(acquired, true);
         }

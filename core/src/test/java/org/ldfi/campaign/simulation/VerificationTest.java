@@ -10,7 +10,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.GapMessage;
-import org.ldfi.campaign.proto.ScopeLimitMessage;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.model.Evidence;
@@ -91,7 +90,7 @@ class VerificationTest extends DeployedTargetTestBase {
     }
 
     @Test
-    void verdictStatesThatARestartedWorkerCouldNotVerifyItsResults() {
+    void aRestartedWorkerVerifiesTheResultsOfItsEarlierStart() {
         target.verifier = (host, campaign) -> verifiedHosts.add(host);
         long id = cluster.submit(definition.setExperimentDelayMs(10_000));
         while (cluster.getStatus(id).getSummary().getExperimentCount() == 0) {
@@ -102,8 +101,26 @@ class VerificationTest extends DeployedTargetTestBase {
         cluster.getWorker("worker-1").restart();
 
         assertThat(cluster.awaitEnd(id, 10 * TIMEOUT_MS).getVerdict()).isEqualTo(Verdict.VERDICT_NO_BUG);
-        assertThat(cluster.getStatus(id).getCoverage().getLimitsList())
-                .extracting(ScopeLimitMessage::getKind)
+        assertThat(verifiedHosts).isNotEmpty();
+        assertThat(cluster.getStatus(id).getCoverage().getLimitsList()).isEmpty();
+    }
+
+    @Test
+    void theUnverifiedResultsOfALostWorkerOpenAGap() {
+        target.verifier = (host, campaign) -> verifiedHosts.add(host);
+        long id = cluster.submit(definition.setExperimentDelayMs(10_000));
+        while (cluster.getStatus(id).getSummary().getExperimentCount() == 0) {
+            cluster.simulator.runFor(100);
+        }
+
+        cluster.getWorker("worker-0").shutdown();
+        cluster.getWorker("worker-1").shutdown();
+        cluster.addWorker(1);
+        cluster.addWorker(1);
+
+        assertThat(cluster.awaitEnd(id, 10 * TIMEOUT_MS).getVerdict()).isEqualTo(Verdict.VERDICT_INCOMPLETE);
+        assertThat(cluster.getStatus(id).getCoverage().getOpenGapsList())
+                .extracting(GapMessage::getKind)
                 .containsExactly("unverified-copies");
     }
 

@@ -104,9 +104,14 @@ public final class ProcessTree implements AutoCloseable {
 
     /** Runs {@code script} in a session of its own, with {@code arguments} from {@code $0} on. Its standard input ends with this JVM. */
     static Process startWatchdog(String script, String... arguments) throws IOException {
+        return startWatchdog(new ProcessBuilder(arguments), script);
+    }
+
+    /** Runs {@code script} in the directory and environment of {@code builder}, with its command as the arguments. */
+    static Process startWatchdog(ProcessBuilder builder, String script) throws IOException {
         List<String> command = new ArrayList<>(List.of("sh", "-c", SESSION_SCRIPT, "sh", "sh", "-c", script));
-        command.addAll(List.of(arguments));
-        return new ProcessBuilder(command)
+        command.addAll(builder.command());
+        return builder.command(command)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
     }

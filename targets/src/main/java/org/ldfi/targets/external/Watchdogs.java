@@ -2,6 +2,7 @@ package org.ldfi.targets.external;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** Starts the shells that act for this JVM once it has been killed or paused. */
 public final class Watchdogs {
@@ -9,6 +10,15 @@ public final class Watchdogs {
     private static final String DELETION_SCRIPT = """
             trap '' INT TERM HUP
             read -r line || { sleep 1; rm -rf -- "$0"; }
+            """;
+
+    /** The delay lets the watchdogs of the trees kill a command that is starting services. */
+    private static final String COMMAND_SCRIPT = """
+            trap '' INT TERM HUP
+            read -r line && exit
+            sleep 0.3
+            [ -e "$LDFI_REVOCATION_FILE" ] || (trap - INT TERM HUP; exec "$@" </dev/null >/dev/null)
+            rm -f -- "$0$$"
             """;
 
     /** It polls once a second, in a subshell that ends with the standard input. The watchdogs of the trees have the revocation file as an argument. */
@@ -36,6 +46,17 @@ public final class Watchdogs {
     /** Returns a watchdog that deletes {@code directory} if this JVM ends before {@link #stopWatchdog}. */
     public static Process deleteAfterKill(Path directory) throws IOException {
         return ProcessTree.startWatchdog(DELETION_SCRIPT, directory.toString());
+    }
+
+    /**
+     * Returns a watchdog that runs {@code command} if this JVM ends before {@link #stopWatchdog}, unless its {@linkplain
+     * ProcessTree#setRevocationFile revocation file} exists. It then deletes the file named {@code markerPrefix} and its own process id.
+     */
+    public static Process runAfterKill(ProcessBuilder command, String markerPrefix) throws IOException {
+        return ProcessTree.startWatchdog(
+                command.command(Stream.concat(Stream.of(markerPrefix), command.command().stream())
+                        .toList()),
+                COMMAND_SCRIPT);
     }
 
     /**

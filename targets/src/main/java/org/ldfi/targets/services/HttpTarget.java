@@ -83,6 +83,8 @@ final class HttpTarget implements Target {
     /** Returns when the answers so far are verified, or invalid. */
     void verifyAnswers() throws TargetException {
         earlyAnswers.resetAnswers(null);
+        // A new process first reads the log, whose earlier restarts are over.
+        performAction(environment::getCache);
         int restartCount = environment.getRestartCount();
         while (true) {
             RunCache cache = environment.getCache();

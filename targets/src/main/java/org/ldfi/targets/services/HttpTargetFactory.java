@@ -12,6 +12,7 @@ import org.ldfi.model.FaultKind;
 import org.ldfi.model.InputException;
 import org.ldfi.model.NearestName;
 import org.ldfi.model.Request;
+import org.ldfi.model.ScopeLimit;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.TargetFactory;
@@ -58,6 +59,11 @@ public final class HttpTargetFactory implements TargetFactory {
     @Override
     public void setSampledRequests(List<Request> requests) {
         environment.sampledRequests = requests;
+    }
+
+    @Override
+    public void adoptLimits(List<ScopeLimit> limits) {
+        environment.loggedFiles.adoptLimits(limits);
     }
 
     @Override

@@ -76,7 +76,7 @@ public record FileScan(Map<Path, Version> versionsByFile, Set<Path> directories)
     }
 
     /** Returns the real path of {@code name}, or nothing if it does not exist. */
-    static Stream<Path> findRealPath(String name) {
+    public static Stream<Path> findRealPath(String name) {
         try {
             return Stream.of(Path.of(name).toRealPath());
         } catch (IOException | InvalidPathException e) {

@@ -2,7 +2,10 @@ package org.ldfi.targets.state;
 
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -18,6 +21,10 @@ public final class OutsideFiles {
     private final Supplier<Collection<Path>> pathSupplier;
     private final NavigableSet<Path> writtenPaths = new TreeSet<>();
     private final Set<Path> requiredPaths = new TreeSet<>();
+    /** What other processes have seen written, by absolute name, and whether it was new to them. It need not exist here. */
+    private final Map<String, Boolean> isNewByAdoptedName = new HashMap<>();
+
+    private final Set<Path> adoptedNewPaths = new HashSet<>();
     private List<Path> watchedPaths = List.of();
     /** The files when the first start was complete; until then, those before it. */
     private FileScan firstScan = FileScan.scanPaths(List.of());
@@ -75,9 +82,26 @@ public final class OutsideFiles {
         Set<Path> files = FileScan.scanPaths(watchedPaths).findChangedFiles(firstScan);
         files.removeAll(startFiles.versionsByFile().keySet());
         addWrittenFiles(files);
+        addAdoptedFiles();
         NavigableSet<Path> paths = new TreeSet<>(writtenPaths);
         paths.removeAll(requiredPaths);
         return paths;
+    }
+
+    /** Adds the files or directories with the absolute {@code names}, which another process has seen written, as soon as they exist. */
+    public synchronized void adoptFiles(Collection<String> names, boolean areNew) {
+        names.forEach(name -> isNewByAdoptedName.merge(name, areNew, Boolean::logicalOr));
+    }
+
+    private void addAdoptedFiles() {
+        for (String name : List.copyOf(isNewByAdoptedName.keySet())) {
+            FileScan.findRealPath(name).findFirst().ifPresent(path -> {
+                writtenPaths.add(path);
+                if (Boolean.TRUE.equals(isNewByAdoptedName.remove(name))) {
+                    adoptedNewPaths.add(path);
+                }
+            });
+        }
     }
 
     /** Adds {@code files}, apart from the redirected output of this process and of its siblings, such as {@code tee}. */
@@ -102,15 +126,26 @@ public final class OutsideFiles {
                 .orElse(file);
     }
 
-    /** Returns whether {@code path} is known not to have existed when the first start was complete. */
+    /** Returns whether {@code path} is known not to have existed when the first start of this or another process was complete. */
     public synchronized boolean isNew(Path path) {
-        return firstScan.directories().contains(path.getParent())
-                && !firstScan.versionsByFile().containsKey(path);
+        return (firstScan.directories().contains(path.getParent())
+                        && !firstScan.versionsByFile().containsKey(path))
+                || Stream.iterate(path, ancestor -> ancestor != null, Path::getParent)
+                        .anyMatch(adoptedNewPaths::contains);
     }
 
     /** Records that the system does not work without {@code paths}, so they are never hidden. */
     public synchronized void addRequiredPaths(Collection<Path> paths) {
         requiredPaths.addAll(paths);
+    }
+
+    public synchronized List<Path> listRequiredPaths() {
+        return List.copyOf(requiredPaths);
+    }
+
+    /** Returns whether a first start has ended. */
+    public synchronized boolean hasStarted() {
+        return hasStarted;
     }
 
     /** Makes every later start of a whole system hide the {@linkplain #findStatePaths state}. */

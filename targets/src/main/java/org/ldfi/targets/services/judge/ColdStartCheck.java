@@ -57,8 +57,7 @@ final class ColdStartCheck {
     /** Ends {@code attempt} as outdated if its {@code passingRuns} depend on outside files. Opens a gap if that cannot be tested. */
     void verifyPass(ExperimentAttempt attempt, List<Observation> passingRuns)
             throws TargetException, IOException, InterruptedException {
-        if (environment.file.services().stream()
-                .allMatch(service -> service.isStateless() || !environment.file.canRestart(service))) {
+        if (!environment.loggedFiles.mayHoldState()) {
             return;
         }
         OutsideFiles files = environment.pool.getOutsideFiles();
@@ -70,11 +69,12 @@ final class ColdStartCheck {
         probeWrites(attempt);
         if (!files.isHiddenAtEveryStart() && !files.findStatePaths().isEmpty()) {
             if (performColdRuns(lease -> dependsOnFiles(attempt, lease, passingRuns))) {
-                files.hideAtEveryStart();
+                String description = formatPaths(files.findStatePaths());
+                environment.loggedFiles.hideFiles(description);
                 environment.notices.add(
                         "runs depend on files that earlier requests wrote outside the scratch directory, so the services started"
                                 + " without them, and their further writes were discarded: "
-                                + formatPaths(files.findStatePaths()));
+                                + description);
                 environment.invalidations.invalidateAttempts();
             } else if (unavailableReason != null) {
                 openGap(files.findStatePaths().stream()

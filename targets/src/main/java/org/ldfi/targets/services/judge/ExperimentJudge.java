@@ -95,7 +95,7 @@ public final class ExperimentJudge {
 
     public ExperimentJudge(ServiceEnvironment environment) {
         this.environment = environment;
-        this.interference = new InterferenceCheck(environment);
+        this.interference = new InterferenceCheck(environment, this);
         this.coldStarts = new ColdStartCheck(environment);
         this.reachCollector = new ReachCollector(environment);
         this.lateWork = new LateWorkWatch(environment);

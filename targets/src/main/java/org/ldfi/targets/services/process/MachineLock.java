@@ -56,7 +56,7 @@ public final class MachineLock {
         this.permit = PERMITS_BY_FILE.computeIfAbsent(lockFile, path -> new Semaphore(1));
     }
 
-    private static Path resolveLockFile(ServicesFile file, String name) {
+    static Path resolveLockFile(ServicesFile file, String name) {
         String key = System.getProperty("user.name") + " "
                 + file.directory().toAbsolutePath().normalize() + " " + file.commands()
                 + file.services().stream().map(ServicesFile.Service::start).toList();

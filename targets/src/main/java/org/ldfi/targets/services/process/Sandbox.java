@@ -111,6 +111,11 @@ public final class Sandbox implements AutoCloseable {
             return collectNames(listRestartableInstances());
         }
         if (outsideFiles.isHiddenAtEveryStart()) {
+            if (!outsideFiles.hasStarted()) {
+                // An overlay would discard what the first start builds.
+                isHealthy = false;
+                startSystem();
+            }
             restartInOverlay(outsideFiles.findStatePaths());
         } else {
             isHealthy = false;
@@ -134,6 +139,7 @@ public final class Sandbox implements AutoCloseable {
     }
 
     private void startSystem() throws IOException, InterruptedException {
+        PendingStop.awaitEarlierStops(file);
         startGeneration = file.buildWatch().beginStart();
         if (hasProxies) {
             processes.awaitClosedPorts(listRestartableInstances());

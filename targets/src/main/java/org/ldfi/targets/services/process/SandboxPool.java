@@ -186,9 +186,9 @@ public final class SandboxPool implements AutoCloseable {
         return Math.min(countCopies(file), copyLimit);
     }
 
-    /** Returns whether the file or the first copy has shown that copies could share state. */
+    /** Returns whether the file or the first copy has shown that copies could share state, or the pool is {@linkplain #reduceToOneCopy reduced}. */
     public synchronized boolean allowsOnlyOneCopy() {
-        return (hasWorkingCopy ? countUsableCopies() : countCopies(file)) <= 1;
+        return (hasWorkingCopy || isReduced ? countUsableCopies() : countCopies(file)) <= 1;
     }
 
     /** If {@code lease} holds the only copy, keeps that for the further work on a failure. */

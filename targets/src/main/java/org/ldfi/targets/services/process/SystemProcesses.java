@@ -68,7 +68,9 @@ final class SystemProcesses implements ServiceProcesses {
     /** The namespace of all commands until the whole system stops, or null. */
     private volatile @Nullable Overlay overlay;
 
-    private boolean needsStop;
+    /** Set while the {@code stop} command has yet to run. */
+    private @Nullable PendingStop pendingStop;
+
     private volatile boolean isClosed;
 
     SystemProcesses(
@@ -244,12 +246,12 @@ final class SystemProcesses implements ServiceProcesses {
     }
 
     private void stopAndClearSystem() throws IOException, InterruptedException {
-        try {
-            if (needsStop && file.commands().stop() != null) {
+        try (PendingStop stop = pendingStop) {
+            if (stop != null) {
                 runStopCommand();
             }
         } finally {
-            needsStop = false;
+            pendingStop = null;
             stopProcesses(List.copyOf(processesByLabel.keySet()));
             Optional.ofNullable(overlay).ifPresent(Overlay::close);
             overlay = null;
@@ -393,18 +395,27 @@ final class SystemProcesses implements ServiceProcesses {
     }
 
     private ProcessBuilder createBuilder(ShellCommand command, Map<String, String> variables) {
+        ProcessBuilder builder = createPlainBuilder(command, variables).redirectInput(new File("/dev/null"));
+        Optional.ofNullable(overlay).ifPresent(namespace -> namespace.wrapCommand(builder));
+        return builder;
+    }
+
+    /** Returns a builder without the overlay, which ends with this process. */
+    private ProcessBuilder createPlainBuilder(ShellCommand command, Map<String, String> variables) {
         Map<String, String> environment = new HashMap<>(deployment.environment());
         environment.put("LDFI_SCRATCH_DIRECTORY", scratchDirectory.toString());
         environment.putAll(variables);
-        ProcessBuilder builder = command.createBuilder(environment).redirectInput(new File("/dev/null"));
+        ProcessBuilder builder = command.createBuilder(environment);
         ProcessTree.setRevocationFile(builder, revocationFile);
-        Optional.ofNullable(overlay).ifPresent(namespace -> namespace.wrapCommand(builder));
         return builder;
     }
 
     private synchronized void startProcess(String label, @Nullable ShellCommand command, Map<String, String> variables)
             throws IOException {
-        needsStop |= !isClosed;
+        ShellCommand stopCommand = file.commands().stop();
+        if (pendingStop == null && stopCommand != null && !isClosed) {
+            pendingStop = new PendingStop(file, createPlainBuilder(stopCommand, Map.of()));
+        }
         if (command != null && !isClosed) {
             processesByLabel.put(
                     label, LoggedProcess.start(label, createBuilder(command, variables), resolveFile(label + ".log")));

@@ -29,8 +29,23 @@ public final class ProfileLog {
         campaign = newCampaign;
         readCount = 0;
         knownUpdates.stream()
-                .filter(discovery -> !(discovery instanceof ProfileUpdate.Invalidation))
+                .filter(discovery -> !(discovery instanceof ProfileUpdate.Invalidation
+                        || discovery instanceof ProfileUpdate.UnverifiedAnswer))
                 .forEach(this::logUpdate);
+        listUnverifiedAnswers().forEach(this::logUpdate);
+    }
+
+    /** Returns the answers of all processes since the last invalidation. */
+    public synchronized List<ProfileUpdate.UnverifiedAnswer> listUnverifiedAnswers() {
+        List<ProfileUpdate.UnverifiedAnswer> answers = new ArrayList<>();
+        for (ProfileUpdate update : knownUpdates) {
+            if (update instanceof ProfileUpdate.Invalidation) {
+                answers.clear();
+            } else if (update instanceof ProfileUpdate.UnverifiedAnswer answer) {
+                answers.add(answer);
+            }
+        }
+        return answers;
     }
 
     public synchronized void publishUpdate(ProfileUpdate discovery) {

@@ -107,4 +107,14 @@ public sealed interface ProfileUpdate {
 
     /** The copies of the services have disturbed each other, so only one may run. */
     record SingleCopy() implements ProfileUpdate {}
+
+    /** An answer that was given while several copies ran; see {@code InterferenceCheck}. With {@code isLate}, it failed only in a window. */
+    record UnverifiedAnswer(UUID id, ExperimentKey experiment, int phase, boolean hasFailed, boolean isLate)
+            implements ProfileUpdate {}
+
+    /** Requests have written these paths; see {@link LoggedFiles}. The {@code newPaths} did not exist after the first start. */
+    record WrittenFiles(List<String> newPaths, List<String> changedPaths) implements ProfileUpdate {}
+
+    /** Every start must hide the {@link WrittenFiles}, apart from {@code requiredPaths}. */
+    record ColdStarts(List<String> requiredPaths) implements ProfileUpdate {}
 }

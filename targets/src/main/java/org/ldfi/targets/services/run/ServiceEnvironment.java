@@ -42,6 +42,7 @@ import org.ldfi.targets.services.profile.CoverageGaps;
 import org.ldfi.targets.services.profile.FailureLog;
 import org.ldfi.targets.services.profile.FirstStartCalls;
 import org.ldfi.targets.services.profile.Invalidations;
+import org.ldfi.targets.services.profile.LoggedFiles;
 import org.ldfi.targets.services.profile.OutdatedRunException;
 import org.ldfi.targets.services.profile.ProfileFact;
 import org.ldfi.targets.services.profile.ProfileLog;
@@ -80,6 +81,7 @@ public final class ServiceEnvironment implements AutoCloseable {
     public final CoverageGaps gaps;
 
     public final SandboxPool pool;
+    public final LoggedFiles loggedFiles;
     public final RunExecutor executor;
     public final ExclusiveAccess exclusiveAccess;
 
@@ -90,6 +92,8 @@ public final class ServiceEnvironment implements AutoCloseable {
     public volatile List<Request> sampledRequests = List.of();
 
     private final AtomicReference<SystemProfile> profile = new AtomicReference<>(SystemProfile.EMPTY);
+
+    private final AtomicBoolean hasRun = new AtomicBoolean();
 
     /** Late calls also reach a process that has no experiment. */
     private final TimeSource.Timer gapTimer;
@@ -127,6 +131,7 @@ public final class ServiceEnvironment implements AutoCloseable {
         this.settleTimes = new SettleTimes(file.timing(), clock, invalidations, failures, profileLog, gaps);
 
         this.pool = new SandboxPool(file, names, host, exclusiveAccess.getRevocationFile());
+        this.loggedFiles = new LoggedFiles(file, pool.getOutsideFiles(), profileLog);
         this.executor = new RunExecutor(file, host, settleTimes, untraced, backgroundCommands, profile::get);
         this.firstStartCalls = new FirstStartCalls(names, profileLog);
         this.gapTimer = time.startTimer("coverage-gaps", ExperimentAttempt.POLL_INTERVAL, this::pollGaps);
@@ -145,6 +150,10 @@ public final class ServiceEnvironment implements AutoCloseable {
             gaps.closeByTest(opened -> opened.gap().kind().equals(GapKind.INVALID_RESULTS.getLabel()), "a new search");
         }
         profileLog.joinCampaign(campaign);
+        if (!campaign.isEmbedded() && file.copyCount() == null) {
+            // No process can test whether its answers depend on the copies of other workers.
+            pool.reduceToOneCopy();
+        }
         reportSharedState();
     }
 
@@ -202,6 +211,11 @@ public final class ServiceEnvironment implements AutoCloseable {
             invalidations.invalidateAttempts();
         } else if (discovery instanceof ProfileUpdate.SingleCopy && pool.reduceToOneCopy()) {
             explainByInterference();
+        } else if (discovery instanceof ProfileUpdate.WrittenFiles files) {
+            loggedFiles.adoptFiles(files);
+        } else if (discovery instanceof ProfileUpdate.ColdStarts coldStarts
+                && loggedFiles.adoptColdStarts(coldStarts)) {
+            invalidations.invalidateAttempts();
         } else if (discovery instanceof ProfileUpdate.Invalidation invalidation) {
             invalidations.adoptInvalidation(invalidation.reason());
         }
@@ -296,6 +310,8 @@ public final class ServiceEnvironment implements AutoCloseable {
                     failures.explainByBrokenServices();
                 }
                 throw e;
+            } finally {
+                loggedFiles.logWrittenFiles();
             }
         }
         throw TargetException.ofInfrastructure(file.sourceName()
@@ -306,6 +322,10 @@ public final class ServiceEnvironment implements AutoCloseable {
     public RunResult executeRun(ExperimentAttempt attempt, Lease lease, FaultSet faults, RunMode mode)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         RunResult result = executeWithinLimits(attempt, lease, faults, mode);
+        if (!hasRun.getAndSet(true)) {
+            // The first run fills the caches, and this process may be killed long before its lease ends.
+            loggedFiles.logWrittenFiles();
+        }
         Observation observation = result.run();
         LOGGER.debug(
                 "the run of [{}] took {} ms; failure: {}; unexplained timeout: {}",
