@@ -12,11 +12,13 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.ldfi.lineage.CheckedEvidence;
 import org.ldfi.lineage.EvidenceChecker;
@@ -140,6 +142,53 @@ class JudgeSimulationTest {
         assertThat(runCampaign(spec)).isEqualTo(runCampaign(spec));
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 1", "true, 2", "false, 1"})
+    void aSingleExitInARunIsNoPass(boolean isStateless, int concurrency) throws TargetException {
+        CampaignResult result = runExitingCampaign(isStateless, concurrency, 1);
+
+        assertThat(Stream.concat(result.flakinessByFault().values().stream(), result.gapMessages().stream()))
+                .as("%s", result)
+                .anyMatch(message -> message.contains("exited with code 1"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1", "true, 2", "false, 1"})
+    void anExitInEveryRunIsAFindingWithoutAGap(boolean isStateless, int concurrency) throws TargetException {
+        CampaignResult result = runExitingCampaign(isStateless, concurrency, Integer.MAX_VALUE);
+
+        assertThat(result.failuresByFault()).containsOnlyKeys(Fault.parse("error:store.get.item@1"));
+        assertThat(result.gapMessages()).isEmpty();
+    }
+
+    /** The entry service exits after each of the first {@code exitCount} errors that it gets. */
+    private CampaignResult runExitingCampaign(boolean isStateless, int concurrency, int exitCount)
+            throws TargetException {
+        Duration second = Duration.ofSeconds(1);
+        SystemSpec spec = new SystemSpec(
+                1,
+                SystemSpec.Behavior.LATE_EXIT,
+                true,
+                2,
+                second,
+                second.multipliedBy(2),
+                second,
+                0,
+                false,
+                isStateless);
+        SimulatedSystem system = new SimulatedSystem(spec, directory);
+        AtomicInteger errorCount = new AtomicInteger();
+        system.frontFactory = (owner, ownSpec) -> new SimulatedFront(owner, ownSpec) {
+            @Override
+            int handleOrder(String orderId, String context) {
+                isRunning =
+                        owner.sendCall("store.0", "/item", context) < ERROR || errorCount.incrementAndGet() > exitCount;
+                return OK;
+            }
+        };
+        return runCampaign(spec.formatServicesFile() + "concurrency: " + concurrency, system);
+    }
+
     static IntStream generateStallMasks() {
         return IntStream.range(0, 1 << Integer.getInteger("fuzz.stallBits", 4));
     }
@@ -181,17 +230,17 @@ class JudgeSimulationTest {
         AtomicInteger requestCount = new AtomicInteger();
         system.frontFactory = (owner, ownSpec) ->
                 new LoginFront(owner, ownSpec, () -> stalledIndexes.get(requestCount.getAndIncrement()));
-        return runCampaign(spec, system);
+        return runCampaign(spec.formatServicesFile(), system);
     }
 
     private CampaignResult runCampaign(SystemSpec spec) throws TargetException {
-        return runCampaign(spec, new SimulatedSystem(spec, directory));
+        return runCampaign(spec.formatServicesFile(), new SimulatedSystem(spec, directory));
     }
 
     /** Searches as a campaign with one fault does: it confirms each failure, and starts again after an invalidation. */
-    private CampaignResult runCampaign(SystemSpec spec, SimulatedSystem system) throws TargetException {
-        try (ServiceEnvironment environment = new ServiceEnvironment(
-                ServicesReader.parse(spec.formatServicesFile(), "services.yaml", directory), system)) {
+    private CampaignResult runCampaign(String servicesText, SimulatedSystem system) throws TargetException {
+        try (ServiceEnvironment environment =
+                new ServiceEnvironment(ServicesReader.parse(servicesText, "services.yaml", directory), system)) {
             FakeCampaignLog log = new FakeCampaignLog();
             log.isEmbedded = true;
             environment.profileLog.joinCampaign(log);

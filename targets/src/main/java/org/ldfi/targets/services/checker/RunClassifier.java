@@ -100,7 +100,7 @@ public final class RunClassifier {
 
     /** Once a run has failed, passes with a stall are void too. They would otherwise outvote a failure that comes only sometimes. */
     private @Nullable DiscardReason findDelay(int phase, Observation run) {
-        boolean isStalled = run.hasStall() && hasSeenFailure && !run.hasHung();
+        boolean isStalled = run.mayBeDecidedByStall() && hasSeenFailure && !run.hasHung();
         if (!isStalled && run.slowPath() == null) {
             streaksByPhase.remove(phase);
             return null;

@@ -112,6 +112,11 @@ public record Observation(
                 && entry.endNanos() >= MIN_HANG_TIME.toNanos();
     }
 
+    /** Returns whether a stall may have decided the outcome. It explains the exit of a process only together with a timeout that it has caused. */
+    public boolean mayBeDecidedByStall() {
+        return hasStall && (failure == null || !failure.isExit() || slowPath != null);
+    }
+
     /** Returns whether the run has an unexplained timeout or a closed connection, which a late message can cause. */
     public boolean hasDelaySymptom() {
         return slowPath != null

@@ -200,7 +200,11 @@ final class PhaseRunner {
             }
             run = checkFailure == null ? run : run.withFailure(checkFailure);
             executor.setPreviousOutcome(run);
-            isWholeSystem = run.failure() != null && run.failure().isUntraced() && !driver.isIsolated();
+            Failure failure = run.failure();
+            isWholeSystem = failure != null && failure.isUntraced() && !driver.isIsolated();
+            if (failure != null && failure.isExit() && isWholeSystem) {
+                environment.recordUnattributedExit(failure);
+            }
             Sample sample = addRun(phase, run, !isWholeSystem);
             if (sample.isCounted() && !sample.hasFailed()) {
                 verifiedPasses.add(sample);
@@ -307,7 +311,7 @@ final class PhaseRunner {
             addRun(phase, run, false);
             return;
         }
-        boolean mayHaveOtherCause = !driver.isIsolated() || run.hasStall() || run.hasDelaySymptom();
+        boolean mayHaveOtherCause = !driver.isIsolated() || run.mayBeDecidedByStall() || run.hasDelaySymptom();
         Failure failure = executor.executeScenario(createSeries(requestCount).removeAllFaults())
                 .findFailure();
         if (failure != null) {

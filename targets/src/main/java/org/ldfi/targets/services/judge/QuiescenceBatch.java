@@ -241,7 +241,7 @@ final class QuiescenceBatch {
         QuiescenceResult.Suspected suspected = new QuiescenceResult.Suspected(
                 Math.max(2, runCount),
                 failedRun == null ? null : failedRun.failure(),
-                isIsolated && failedRun != null && !failedRun.hasStall() && !failedRun.hasDelaySymptom());
+                isIsolated && failedRun != null && !failedRun.mayBeDecidedByStall() && !failedRun.hasDelaySymptom());
         for (int index = 0; index < runCount; index++) {
             suspectRun(index, suspected);
         }

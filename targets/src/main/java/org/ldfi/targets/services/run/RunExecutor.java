@@ -505,7 +505,8 @@ public final class RunExecutor {
         if (!lease.isExclusive()
                 && (processFailure != null
                         || !untraced.removeBackgroundCalls(untracedCalls).isEmpty())) {
-            throw new ExclusiveLeaseRequiredException();
+            throw new ExclusiveLeaseRequiredException(
+                    null, sandbox.getRegistry().hasServedFaults() ? exit : null);
         }
         if (exit != null) {
             return exit;

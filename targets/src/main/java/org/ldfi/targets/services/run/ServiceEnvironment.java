@@ -26,6 +26,7 @@ import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.services.config.ServicesFile;
 import org.ldfi.targets.services.history.Baseline;
 import org.ldfi.targets.services.history.Call;
+import org.ldfi.targets.services.history.Failure;
 import org.ldfi.targets.services.history.Observation;
 import org.ldfi.targets.services.naming.CallAliases;
 import org.ldfi.targets.services.naming.CallNames;
@@ -303,6 +304,9 @@ public final class ServiceEnvironment implements AutoCloseable {
                 return work.perform(lease);
             } catch (ExclusiveLeaseRequiredException e) {
                 pool.checkOpen();
+                if (e.sharedExit != null) {
+                    recordUnattributedExit(e.sharedExit);
+                }
             } catch (RuntimeException e) {
                 // Commands and proxies also fail because the services are being stopped.
                 pool.checkOpen();
@@ -316,6 +320,13 @@ public final class ServiceEnvironment implements AutoCloseable {
         }
         throw TargetException.ofInfrastructure(file.sourceName()
                 + ": every run had new calls without the request's trace context; pass it on, or add 'ignore' globs");
+    }
+
+    /** Opens a gap for an {@code exit} that an earlier run on the same processes may have caused. Passes on new processes do not close it. */
+    public void recordUnattributedExit(Failure exit) throws TargetException {
+        // Processes also exit if a signal has stopped the services.
+        pool.checkOpen();
+        failures.addUnattributedExit(getCache().version, exit);
     }
 
     /** Performs one run of the request of {@code attempt} under {@code faults}. */

@@ -31,6 +31,7 @@ import org.ldfi.targets.services.run.StepClient;
  *   <li>{@code t}, {@code T}: a call without a fault timed out
  *   <li>{@code u}, {@code U}: a used process showed a new behaviour
  *   <li>{@code v}, {@code V}: the fault did not fire
+ *   <li>{@code E}: a process exited, and the proxy stalled
  *   <li>{@code H}: the request hung, and the proxy stalled
  * </ul>
  */
@@ -63,6 +64,7 @@ class RepeatPolicyTest {
             delayed passes are void beside failures                  | F t F          | 0 | failure
             equal failures with a stall count from the fifth on      | S6             | 0 | failure
             a closed connection in a stall never counts              | C44            | 0 | flaky
+            a stall excuses no exit                                  | E p2           | 0 | flaky
             a stray timeout is repeated                              | t p2           | 0 | pass
             a timeout that comes every time is the system's own      | t3             | 0 | pass
             a failure with such a timeout needs a longer streak      | T6             | 0 | failure
@@ -165,6 +167,7 @@ class RepeatPolicyTest {
         Failure failure = switch (letter) {
             case 'C' ->
                 new Failure(FailureKind.CLOSED_CONNECTION, OutcomeCheck.NO_RESPONSE, StepClient.CONNECTION_CLOSED, "");
+            case 'E' -> new Failure(FailureKind.EXIT, Results.PROCESS_EXITED, "exited", "");
             case 'H' -> new Failure(FailureKind.TIMEOUT, OutcomeCheck.NO_RESPONSE, "no response within 30000 ms", "");
             default ->
                 Character.isUpperCase(letter)
@@ -192,7 +195,7 @@ class RepeatPolicyTest {
                 FAULTS,
                 "vV".indexOf(letter) >= 0 ? FaultSet.EMPTY : FAULTS,
                 "tT".indexOf(letter) >= 0 ? "other.get@1" : null,
-                "sSCH".indexOf(letter) >= 0,
+                "sSCHE".indexOf(letter) >= 0,
                 List.of(),
                 1);
     }
