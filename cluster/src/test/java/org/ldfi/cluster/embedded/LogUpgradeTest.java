@@ -90,7 +90,8 @@ class LogUpgradeTest {
     @Test
     void twoUpgradesWithinOneEvidenceVersionRepeatOnlyConfirmations() throws IOException {
         CampaignDefinition.Builder definition = createDefinition(SearchOptions.Mode.GUARDED);
-        definition.getSearchOptionsBuilder().setAuditCount(0);
+        // By default the search packs once experiments are slow, as on a busy machine, and then adds optional ones.
+        definition.getSearchOptionsBuilder().setAuditCount(0).setPacking(SearchOptions.Packing.OFF.name());
         Ending before = runCampaign("0", definition);
 
         for (int upgradeCount = 1; upgradeCount <= 2; upgradeCount++) {
