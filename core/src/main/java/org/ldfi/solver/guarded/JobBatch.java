@@ -28,8 +28,11 @@ final class JobBatch {
     private static final long MIN_EARLY_REPORT_WORK = 200_000_000;
     private static final int MIN_EARLY_REPORT_JOBS = 256;
 
-    /** A report appends the diagrams of its answers to the export, within one log entry. */
+    /** The jobs of a batch with this many sets are long, and a budget that ends the campaign drops the sets that are not reported. */
+    private static final long MIN_LARGE_BATCH_SETS = 100_000;
+
     private static final int MAX_UNREPORTED_ANSWERS = 256;
+    private static final int MAX_UNREPORTED_LARGE_ANSWERS = 32;
 
     private final StrategyContext context;
     private final int workerCount;
@@ -51,6 +54,7 @@ final class JobBatch {
     private double replacedShare;
 
     private int answerCount;
+    private long setCount;
     private SetSummary unreportedSets = new SetSummary();
     private boolean searchesSubproblems;
 
@@ -136,7 +140,8 @@ final class JobBatch {
      */
     boolean hasManyNewAnswers() {
         int unreportedCount = answers.size() + tree.getUnreportedCount();
-        return unreportedCount >= MAX_UNREPORTED_ANSWERS
+        return unreportedCount
+                        >= (setCount < MIN_LARGE_BATCH_SETS ? MAX_UNREPORTED_ANSWERS : MAX_UNREPORTED_LARGE_ANSWERS)
                 || (answerCount >= MIN_EARLY_REPORT_JOBS
                         && workCount > MIN_EARLY_REPORT_WORK
                         && Integer.bitCount(answerCount) == 1);
@@ -175,6 +180,7 @@ final class JobBatch {
         undeterminedSets.addAnswer(answer);
         deferredFamilies.addAnswer(answer);
         answerCount++;
+        setCount += answer.getFailingSetCount();
         if (answer.hasFailingSets()) {
             context.readSets(answer.getFailingSets(), unreportedSets);
         }
