@@ -30,7 +30,7 @@ The tests of the policies, clocks and threads pass with Resilience4j 2.1 to 2.3 
 ## What failed
 
 - AssertJ throws the error of an inner assertion again from its own frames, so a correct `anySatisfy` failed. Only the first throw of an error is judged.
-- A retransformation cleared the breakpoints of the test class, as `jdb` showed. Under a debugger the agent now starts with JUnit's session, before that class is loaded.
+- A retransformation cleared the breakpoints of the test class, as `jdb` showed. It also missed a `Thread::sleep` that a field held already. So the agent starts with JUnit's session, and method references in static initializers are rewritten.
 - The metrics of a bulkhead read its semaphore from an inner class, which first had no hook.
 - The JVM shows the class of a method reference to no transformer. References to clocks get another target, and those to executors get a proxy.
 

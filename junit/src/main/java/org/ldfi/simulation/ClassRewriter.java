@@ -91,8 +91,7 @@ final class ClassRewriter {
         new ClassReader(classFile).accept(node, 0);
         boolean hasChanged = false;
         for (MethodNode method : node.methods) {
-            // A static initializer runs once in a JVM, so it belongs to no run.
-            if (!method.name.equals("<clinit>") && method.instructions.size() > 0) {
+            if (method.instructions.size() > 0) {
                 hasChanged |= new ClassRewriter(node.name, method, scope).rewriteMethod();
             }
         }
@@ -122,11 +121,13 @@ final class ClassRewriter {
     }
 
     private void rewriteInstruction(AbstractInsnNode instruction) {
-        if (instruction instanceof MethodInsnNode call) {
-            rewriteCall(call);
-        } else if (instruction instanceof InvokeDynamicInsnNode lambda) {
+        // A static initializer runs once in a JVM, so it belongs to no run. Its method references may be called in any.
+        boolean isInitializer = method.name.equals("<clinit>");
+        if (instruction instanceof InvokeDynamicInsnNode lambda) {
             rewriteMethodReference(lambda);
-        } else if (instruction instanceof FieldInsnNode access) {
+        } else if (!isInitializer && instruction instanceof MethodInsnNode call) {
+            rewriteCall(call);
+        } else if (!isInitializer && instruction instanceof FieldInsnNode access) {
             rewriteFieldAccess(access);
         }
     }

@@ -35,6 +35,7 @@ public final class SimulationCommand {
         PrintStream answers = new PrintStream(System.out, false, StandardCharsets.UTF_8);
         // What the handlers print must not enter the protocol.
         System.setOut(System.err);
+        Instrumenter.installTransformer();
         serveExperiments(
                 loadTarget(arguments[0], arguments[1]),
                 arguments.length == 3 ? arguments[2] : null,

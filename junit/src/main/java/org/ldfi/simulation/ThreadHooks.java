@@ -76,7 +76,9 @@ public final class ThreadHooks {
                 function.getClass().getClassLoader(),
                 function.getClass().getInterfaces(),
                 (proxy, method, arguments) -> {
-                    if (method.getDeclaringClass() != Object.class) {
+                    if (method.getName().equals("equals") && method.getDeclaringClass() == Object.class) {
+                        return proxy == arguments[0];
+                    } else if (method.getDeclaringClass() != Object.class) {
                         Stream<Object> passed = arguments == null ? Stream.empty() : Stream.of(arguments);
                         checkCall(Stream.concat(Stream.of(operands), passed).toArray(), methodName);
                     }

@@ -40,6 +40,7 @@ class EscapesTest {
     private static final Experiment NO_FAULTS = new Experiment(1, Request.EMPTY, FaultSet.of());
     private static final List<String> CONSTANT_NAMES = List.of("ok");
     private static final List<String> REFUNDS = new ArrayList<>();
+    private static final Sleeper STATIC_SLEEPER = Thread::sleep;
     private static int refundCount;
 
     private enum Ledger {
@@ -81,6 +82,7 @@ class EscapesTest {
                         .toMillis());
         List<Sleeper> sleepers = List.of(
                 Thread::sleep,
+                STATIC_SLEEPER,
                 TimeUnit.MILLISECONDS::sleep,
                 durationMs -> Thread.sleep(durationMs - 1, 1),
                 durationMs -> LockSupport.parkNanos(durationMs * 1_000_000));
