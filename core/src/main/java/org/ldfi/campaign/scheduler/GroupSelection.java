@@ -2,21 +2,16 @@ package org.ldfi.campaign.scheduler;
 
 import java.util.Collection;
 import java.util.List;
-import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.GroupRecord;
 import org.ldfi.campaign.proto.ListReply;
 import org.ldfi.campaign.proto.ListRequest;
-import org.ldfi.campaign.state.Campaign;
 import org.ldfi.campaign.state.CampaignGroup;
 import org.ldfi.campaign.state.CampaignStateMachine;
 
 /** The groups that {@code request} asks for. The caller holds the lock of {@code state}. */
 record GroupSelection(CampaignStateMachine state, ListRequest request) {
-    /**
-     * Returns whether the reply waits for the end record of the retained campaign {@code campaignId}. The list of all campaigns does
-     * not, because one team's large record would delay every other team.
-     */
-    boolean awaitsEndRecord(long campaignId) {
+    /** {@code campaignId} is that of a retained campaign. */
+    boolean containsCampaign(long campaignId) {
         CampaignGroup group = state.getGroups().getGroup(campaignId);
         return switch (request.getGroupCase()) {
             case CAMPAIGN_ID -> group.listCampaignIds().contains(request.getCampaignId());
@@ -25,7 +20,7 @@ record GroupSelection(CampaignStateMachine state, ListRequest request) {
                         .findGroup(request.getKey())
                         .filter(group::equals)
                         .isPresent();
-            case GROUP_NOT_SET -> request.getAwaitedCampaignIdsList().contains(campaignId);
+            case GROUP_NOT_SET -> true;
         };
     }
 
@@ -44,22 +39,9 @@ record GroupSelection(CampaignStateMachine state, ListRequest request) {
         groups.stream()
                 .flatMap(group -> group.listCampaignIds().stream())
                 .sorted()
-                .forEach(id -> reply.addCampaigns(getRecordedSummary(state.getCampaign(id), timeMs)));
+                .forEach(id -> reply.addCampaigns(
+                        state.getCampaign(id).getStatus(timeMs).getSummary()));
         return reply.build();
-    }
-
-    /** Returns a summary that shows no end before its record is logged. */
-    private static CampaignSummary getRecordedSummary(Campaign campaign, long timeMs) {
-        CampaignSummary.Builder summary = campaign.getStatus(timeMs).getSummaryBuilder();
-        if (campaign.isEndPending()) {
-            summary.clearVerdict()
-                    .clearStopReason()
-                    .clearStopMessage()
-                    .clearCompleteUpTo()
-                    .clearHasEmptyScope()
-                    .clearRetractedVerdict();
-        }
-        return summary.build();
     }
 
     private Collection<CampaignGroup> selectGroups() {

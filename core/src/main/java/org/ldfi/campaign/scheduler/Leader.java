@@ -201,7 +201,7 @@ final class Leader {
                 : awaitAnyEnd(request.getAwaitedCampaignIdsList(), request.getWaitMs());
         GroupSelection selection = new GroupSelection(term.state, request);
         return wait.thenCompose(ignored ->
-                readCampaigns(selection::awaitsEndRecord, () -> selection.buildReply(driverLeases, term.getTimeMs())));
+                readCampaigns(selection::containsCampaign, () -> selection.buildReply(driverLeases, term.getTimeMs())));
     }
 
     CompletableFuture<DriverHeartbeatReply> acceptHeartbeat(DriverHeartbeat heartbeat) {

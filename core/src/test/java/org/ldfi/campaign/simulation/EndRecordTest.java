@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,8 @@ import org.ldfi.campaign.proto.CancelRequest;
 import org.ldfi.campaign.proto.Command;
 import org.ldfi.campaign.proto.EndPart;
 import org.ldfi.campaign.proto.ExportSection;
+import org.ldfi.campaign.proto.ListReply;
+import org.ldfi.campaign.proto.ListRequest;
 import org.ldfi.campaign.proto.LogEntry;
 import org.ldfi.campaign.proto.SectionPage;
 import org.ldfi.campaign.proto.StateHeader;
@@ -96,6 +99,33 @@ class EndRecordTest {
 
         assertThat(replayed.getSummary()).isEqualTo(acknowledged.getSummary());
         assertThat(replayed.getFindingsList()).isNotEmpty().isEqualTo(acknowledged.getFindingsList());
+    }
+
+    @Test
+    void aListNeverShowsLessThanAnEarlierOneWhileAnEndIsRecorded() {
+        long id = cluster.submit(defineCampaign("example", 2).setExperimentDelayMs(100));
+        cluster.simulator.runUntil(
+                () -> cluster.getCampaign(id).getStatus(0).getSummary().getCompleteUpTo() == 1, TIMEOUT_MS);
+        List<CompletableFuture<ListReply>> replies = new ArrayList<>();
+        // These reads meet the end before its record.
+        cluster.simulator.runUntil(
+                () -> {
+                    if (cluster.getCampaign(id).isEndPending() && replies.size() < 100) {
+                        replies.add(
+                                cluster.getLeader().getCoordinator().listCampaigns(ListRequest.getDefaultInstance()));
+                    }
+                    return !cluster.getCampaign(id).isRunning()
+                            && !cluster.getCampaign(id).isEndPending();
+                },
+                TIMEOUT_MS);
+        cluster.simulator.runFor(1_000);
+
+        assertThat(replies)
+                .isNotEmpty()
+                .allSatisfy(reply -> assertThat(reply.getNow(ListReply.getDefaultInstance())
+                                .getCampaigns(0)
+                                .getCompleteUpTo())
+                        .isPositive());
     }
 
     @Test
