@@ -1,6 +1,10 @@
-# A slow `stop` command overruns `--max-duration` (open)
+# A slow `stop` command or blocked I/O overran `--max-duration`
 
-- **Found by** an independent model tester, with a command that takes 100 s.
-- **Cause:** `run` waits for that command up to `start_timeout_ms`, and reserves no time for it.
-- **Considered, not implemented:** killing the command would leave the services running beside the next campaign. Reserving its whole timeout would take 120 s from every budget.
-- **Test:** `TimeLimitTest.slowStopCommandEnds` is expected to fail.
+- **Found by** an independent model tester, with a `stop` command that takes 100 s, a pipe as an input file, and a pipe that nobody reads as standard output.
+- **Cause.** `run` waited for `stop` up to `start_timeout_ms`, for an input at least 20 s, and for standard output without a limit.
+- **Fix.** `run` stops waiting for `stop` at the end of the duration, after 4 s at least, and starts nothing more. The watchdog that runs `stop` after a kill then repeats it, and the next start waits for that.
+  A read or a write has a thread of its own, which is abandoned if it is blocked for the last second of the duration. A reader that computes keeps its 20 s, so a loaded machine still gives a result.
+  An abandoned write to standard output gives exit code 4, as any failed one does.
+- **Rejected.** Killing the command would leave the services running. Reserving its whole timeout would take 120 s from every budget.
+- **Tests.** `TimeLimitTest.slowStopCommandEnds`, `.blockedWriteOfTheResultEnds`, `.blockedReadOfAnInputFileEndsWithinAShortDuration`, and `RunDeadlineTest`.
+- **Open.** A write to a hung disk is still awaited: it looks like a slow sync, and abandoning that would lose the verdict.

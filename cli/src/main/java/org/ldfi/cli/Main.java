@@ -29,9 +29,9 @@ public final class Main {
         if (arguments.length > 0 && arguments[0].equals("run")) {
             WarmUp.start();
         }
-        PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
-        PrintWriter err = new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
-        int exitCode = execute(out, err, arguments);
+        DeadlineWriter out = new DeadlineWriter(new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8));
+        DeadlineWriter err = new DeadlineWriter(new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8));
+        int exitCode = executeCommand(out, err, arguments);
         // PrintWriter hides a failed write, and a list that a full disk has cut short must not look complete.
         if (out.checkError()) {
             exitCode = ExitCode.INTERNAL_ERROR;
@@ -45,6 +45,10 @@ public final class Main {
 
     /** Runs one command in this process and returns its exit code. */
     public static int execute(PrintWriter out, PrintWriter err, String... arguments) {
+        return executeCommand(new DeadlineWriter(out), new DeadlineWriter(err), arguments);
+    }
+
+    private static int executeCommand(DeadlineWriter out, DeadlineWriter err, String... arguments) {
         try {
             return LdfiCommand.createCommandLine(arguments)
                     .setOut(out)

@@ -39,6 +39,8 @@ final class RunCommand extends Subcommand {
     @Override
     public Integer call() {
         RunDeadline deadline = submissionOptions.startClock();
+        deadline.limitWrites(getOut());
+        deadline.limitWrites(getErr());
         WarmUp.initializeProtobuf();
         try {
             return clusterDirectory == null ? runEmbedded(deadline) : runOnCluster(clusterDirectory, deadline);

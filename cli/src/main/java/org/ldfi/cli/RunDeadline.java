@@ -1,10 +1,9 @@
 package org.ldfi.cli;
 
+import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.time.Duration;
-import java.util.Objects;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -31,7 +30,7 @@ final class RunDeadline {
     /** A shorter timeout would take a healthy cluster for an unavailable one. */
     private static final long MIN_CALL_TIMEOUT_MS = 4_000;
 
-    /** A shorter timeout would keep a short campaign on a loaded machine from writing its result. */
+    /** For a reader that is not blocked. A shorter timeout would keep a short campaign on a loaded machine from writing its result. */
     private static final long MIN_READ_TIMEOUT_MS = 20_000;
 
     /** Uniting, storing and reporting failing sets took 1,400 ns for each node of their diagrams, on a busy machine. */
@@ -86,31 +85,36 @@ final class RunDeadline {
         return durationMs - reserveMs / 2 - elapsedMs.getAsLong();
     }
 
-    /** Returns the timeout of a call to the cluster that starts now. */
+    /** Returns the timeout of a call to the cluster, or of a {@code stop} command, that starts now. */
     long getCallTimeoutMs() {
         return Math.max(MIN_CALL_TIMEOUT_MS, getRemainingMs());
     }
 
-    /** Returns the value of {@code reader}, which must write nothing. It has a thread of its own, since a read cannot be interrupted. */
+    /** Makes a write to {@code stream} fail if it is still blocked at the end of the duration. */
+    void limitWrites(PrintWriter stream) {
+        if (durationMs != UNLIMITED_MS && stream instanceof DeadlineWriter writer) {
+            writer.setDeadline(() -> elapsedMs.getAsLong() >= durationMs - BlockingCall.DETECTION_TIME_MS);
+        }
+    }
+
+    /** Returns the value of {@code reader}, which must write nothing. */
     <T> T readInput(Supplier<T> reader) {
-        FutureTask<T> task = new FutureTask<>(reader::get);
-        Thread thread = new Thread(task, "input");
-        thread.setDaemon(true);
-        thread.start();
+        long endMs = elapsedMs.getAsLong() + getCallTimeoutMs() - BlockingCall.DETECTION_TIME_MS;
         try {
-            return task.get(
-                    Math.max(MIN_READ_TIMEOUT_MS - elapsedMs.getAsLong(), getCallTimeoutMs()), TimeUnit.MILLISECONDS);
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof Error error) {
-                throw error;
-            }
-            throw (RuntimeException) Objects.requireNonNull(e.getCause());
+            return new BlockingCall<>("input", reader)
+                    .awaitValue(thread -> elapsedMs.getAsLong() >= endMs
+                            && (elapsedMs.getAsLong() >= MIN_READ_TIMEOUT_MS || isInSystemCall(thread)));
         } catch (TimeoutException e) {
             throw new IncompleteException("--max-duration ended before the input files and the baseline were read");
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IncompleteException("the reading of the input files was interrupted");
         }
+    }
+
+    private static boolean isInSystemCall(Thread thread) {
+        ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(thread.getId());
+        return info != null && info.isInNative();
     }
 
     /** Returns a status listener that, after the deadline, lowers the campaign's budget to the time that it has used, and leaves the rest for the verification. */

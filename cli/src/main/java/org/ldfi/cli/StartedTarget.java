@@ -51,6 +51,7 @@ final class StartedTarget implements EmbeddedTarget {
     public CampaignPlan createPlan(@Nullable Path baselinePath) {
         int workerCount = submissionOptions.getWorkerCount(factory);
         factory.deferFirstWindow();
+        factory.setStopTimeout(deadline::getCallTimeoutMs);
         TimeSource.Timer progressTimer = spec instanceof TargetSpec.HttpServices ? startBaselineProgress() : () -> {};
         try {
             SubmissionOptions.Submission submission =

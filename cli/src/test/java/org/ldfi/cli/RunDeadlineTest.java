@@ -2,7 +2,11 @@ package org.ldfi.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,6 +45,40 @@ class RunDeadlineTest {
         assertThat(new RunDeadline(40_000, () -> 2_000).getStartTimeoutMs()).isEqualTo(30_000);
         assertThat(new RunDeadline(40_000, () -> 39_000).getStartTimeoutMs()).isEqualTo(4_000);
         assertThat(new RunDeadline(0, () -> 2_000).getStartTimeoutMs()).isZero();
+    }
+
+    /** The clock advances by the interval of the polls at each of them. */
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aBlockedWriteFailsAtTheEndOfTheDuration() {
+        CompletableFuture<Boolean> isWritable = new CompletableFuture<>();
+        DeadlineWriter writer = new DeadlineWriter(new PrintWriter(new StringWriter() {
+            @Override
+            public void write(String text, int offset, int length) {
+                assertThat(isWritable.join()).isTrue();
+            }
+        }));
+        new RunDeadline(1_500, () -> elapsedMs += 100).limitWrites(writer);
+
+        writer.println("result");
+
+        assertThat(writer.checkError()).isTrue();
+        assertThat(elapsedMs).isBetween(1_400L, 1_500L);
+        isWritable.complete(true);
+    }
+
+    @Test
+    void aWriteAfterTheDurationLosesNoText() {
+        StringWriter text = new StringWriter();
+        DeadlineWriter writer = new DeadlineWriter(new PrintWriter(text));
+        new RunDeadline(1, () -> 60_000).limitWrites(writer);
+
+        Thread.currentThread().interrupt();
+        writer.print("result");
+
+        assertThat(Thread.interrupted()).isTrue();
+        assertThat(writer.checkError()).isFalse();
+        assertThat(text).hasToString("result");
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.DoubleFunction;
+import java.util.function.LongSupplier;
 import org.ldfi.model.CampaignContext;
 import org.ldfi.model.Fault;
 import org.ldfi.model.Request;
@@ -64,6 +65,9 @@ public interface TargetFactory extends AutoCloseable {
     default Duration getVerificationTime() {
         return Duration.ZERO;
     }
+
+    /** Limits each wait for a command that stops the system. A slower command ends in the background, and the system does not start again. */
+    default void setStopTimeout(LongSupplier timeoutMs) {}
 
     /** Makes all work in progress, and all further work, fail soon. It does not wait. */
     default void abortWork() {}

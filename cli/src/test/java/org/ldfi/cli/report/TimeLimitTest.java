@@ -10,14 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.Main;
 import org.ldfi.cli.report.Campaigns.Run;
@@ -37,7 +35,6 @@ class TimeLimitTest {
     }
 
     @Test
-    @ExpectedFailure
     void blockedReadOfAnInputFileEndsWithinAShortDuration() throws Exception {
         assertBlockedReadEnds(5);
     }
@@ -59,12 +56,10 @@ class TimeLimitTest {
         }
     }
 
+    /** {@code RunDeadlineTest} has the time at which the write is abandoned. */
     @Test
-    @ExpectedFailure
     void blockedWriteOfTheResultEnds() {
-        long startNanos = System.nanoTime();
-        CompletableFuture<Boolean> isWritable =
-                new CompletableFuture<Boolean>().completeOnTimeout(true, 8, TimeUnit.SECONDS);
+        CompletableFuture<Boolean> isWritable = new CompletableFuture<>();
         PrintWriter out = new PrintWriter(new StringWriter() {
             @Override
             public void write(String text, int offset, int length) {
@@ -80,27 +75,28 @@ class TimeLimitTest {
                 "--max-duration=5s",
                 "--output=" + root.resolve("out"));
 
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(7));
+        isWritable.complete(true);
+        assertThat(CampaignDirectory.findResult(root.resolve("out"))).isPresent();
     }
 
+    /** The command ends only when the temporary directory is deleted. */
     @Test
-    @ExpectedFailure
     void slowStopCommandEnds() throws Exception {
-        Path file =
-                Files.writeString(Files.createDirectory(root.resolve("system")).resolve("services.yaml"), """
+        Path file = Files.writeString(
+                Files.createDirectory(root.resolve("system")).resolve("services.yaml"), """
                 version: 1
                 start: 'true'
-                stop: test -e ../stopped || { touch ../stopped; sleep 15; }
+                stop: while test -e %s; do sleep 0.1; done
+                start_timeout_ms: 600000
                 stateless: true
                 request: {service: front, path: /}
                 services:
                   front: {start: 'exec python3 -m http.server --bind 127.0.0.1 $PORT'}
-                """);
-        long startNanos = System.nanoTime();
+                """.formatted(root));
 
-        new Campaigns(root).run("out", "--services", file, "--max-duration=5s");
+        Run run = new Campaigns(root).run("out", "--services", file, "--max-duration=5s");
 
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(15));
+        assertThat(run.invocation().assertExitCode(ExitCode.INCOMPLETE).out()).contains("INCOMPLETE (max-duration)");
     }
 
     /** With one copy, the window of the baseline precedes the campaign. */

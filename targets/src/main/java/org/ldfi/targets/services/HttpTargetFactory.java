@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.DoubleFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.ldfi.model.CampaignContext;
 import org.ldfi.model.Fault;
@@ -21,6 +22,7 @@ import org.ldfi.targets.services.checker.RepeatPolicy;
 import org.ldfi.targets.services.config.ServicesFile;
 import org.ldfi.targets.services.process.SandboxPool;
 import org.ldfi.targets.services.process.SandboxTimes;
+import org.ldfi.targets.services.process.ServiceHost;
 import org.ldfi.targets.services.run.ServiceEnvironment;
 
 /** Opens targets that share the running copies of the services. Closing it stops them. */
@@ -32,12 +34,13 @@ public final class HttpTargetFactory implements TargetFactory {
     private static final int WATCHED_EXPERIMENT_COUNT = 64;
 
     private final ServicesFile file;
+    private final ServiceHost.Local host = new ServiceHost.Local();
     private final ServiceEnvironment environment;
     private final HttpTarget target;
 
     public HttpTargetFactory(ServicesFile file) {
         this.file = file;
-        this.environment = new ServiceEnvironment(file);
+        this.environment = new ServiceEnvironment(file, host);
         this.target = new HttpTarget(environment);
     }
 
@@ -109,6 +112,11 @@ public final class HttpTargetFactory implements TargetFactory {
     @Override
     public Duration getVerificationTime() {
         return file.timing().lateWindow().multipliedBy(2);
+    }
+
+    @Override
+    public void setStopTimeout(LongSupplier timeoutMs) {
+        host.stopTimeoutMs = timeoutMs;
     }
 
     @Override

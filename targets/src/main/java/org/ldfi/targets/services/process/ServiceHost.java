@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import org.ldfi.targets.services.config.ServicesFile;
 import org.ldfi.targets.services.proxy.Proxies;
@@ -33,6 +34,9 @@ public interface ServiceHost {
 
     /** This machine. */
     final class Local implements ServiceHost {
+        /** Returns how long a wait for the {@code stop} command may take, if it begins now. */
+        public volatile LongSupplier stopTimeoutMs = () -> Long.MAX_VALUE;
+
         private final HttpClient client = createHttpClient();
 
         /** The client talks only to the services under test, by address, so it accepts whatever certificate they have. */
@@ -74,7 +78,8 @@ public interface ServiceHost {
         public ServiceProcesses createProcesses(
                 ServicesFile file, Deployment deployment, Path revocationFile, OutsideFiles outsideFiles)
                 throws IOException {
-            return new SystemProcesses(file, deployment, client, revocationFile, outsideFiles);
+            return new SystemProcesses(
+                    file, deployment, client, revocationFile, outsideFiles, () -> stopTimeoutMs.getAsLong());
         }
     }
 }

@@ -49,7 +49,7 @@ public interface ServiceProcesses extends CallerLookup, AutoCloseable {
      *
      * @throws InputException if one that may hold state does not
      */
-    void awaitClosedPorts(List<Instance> instances) throws InterruptedException;
+    void awaitClosedPorts(List<Instance> instances) throws IOException, InterruptedException;
 
     /** Runs the {@code stop} command before the first start, and returns the {@code instances} that go on listening. */
     List<Instance> stopEarlierSystem(List<Instance> instances) throws IOException, InterruptedException;

@@ -22,7 +22,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +49,14 @@ final class SystemProcesses implements ServiceProcesses {
     private static final int MAX_LOG_LINE_COUNT = 5;
     private static final int MAX_LOG_COUNT = 8;
     private static final String SYSTEM_LABEL = "start";
+    private static final String ABANDONED_STOP_MESSAGE =
+            "--max-duration has ended, so the command of 'stop' finishes in the background";
 
     private final ServicesFile file;
     private final Deployment deployment;
     private final Path revocationFile;
     private final OutsideFiles outsideFiles;
+    private final LongSupplier stopTimeoutMs;
     private final ReadinessCheck readiness;
     private final Path directory = Files.createTempDirectory("ldfi-services-");
 
@@ -71,11 +76,20 @@ final class SystemProcesses implements ServiceProcesses {
     /** Set while the {@code stop} command has yet to run. */
     private @Nullable PendingStop pendingStop;
 
+    /** Set if a {@code stop} command has been left running. It would end the services of a new start. */
+    private volatile boolean hasAbandonedStop;
+
     private volatile boolean isClosed;
 
     SystemProcesses(
-            ServicesFile file, Deployment deployment, HttpClient client, Path revocationFile, OutsideFiles outsideFiles)
+            ServicesFile file,
+            Deployment deployment,
+            HttpClient client,
+            Path revocationFile,
+            OutsideFiles outsideFiles,
+            LongSupplier stopTimeoutMs)
             throws IOException {
+        this.stopTimeoutMs = stopTimeoutMs;
         this.revocationFile = revocationFile;
         this.outsideFiles = outsideFiles;
         this.file = file;
@@ -197,7 +211,10 @@ final class SystemProcesses implements ServiceProcesses {
     }
 
     @Override
-    public void awaitClosedPorts(List<Instance> instances) throws InterruptedException {
+    public void awaitClosedPorts(List<Instance> instances) throws IOException, InterruptedException {
+        if (hasAbandonedStop) {
+            throw new IOException(ABANDONED_STOP_MESSAGE);
+        }
         List<Instance> listening = awaitClosedPortsOrTimeout(instances.stream()
                 .filter(instance -> instance.service().start() != null
                         || !instance.service().isStateless())
@@ -246,9 +263,9 @@ final class SystemProcesses implements ServiceProcesses {
     }
 
     private void stopAndClearSystem() throws IOException, InterruptedException {
-        try (PendingStop stop = pendingStop) {
-            if (stop != null) {
-                runStopCommand();
+        try {
+            if (pendingStop != null) {
+                runStopCommand(pendingStop);
             }
         } finally {
             pendingStop = null;
@@ -260,11 +277,24 @@ final class SystemProcesses implements ServiceProcesses {
         }
     }
 
-    /** An interrupt takes effect only after the command has ended, since a killed one leaves services running. */
-    private void runStopCommand() throws IOException, InterruptedException {
-        FutureTask<String> task =
-                new FutureTask<>(() -> runCommand("stop", file.commands().stop()));
-        closeInParallel(Stream.of(task));
+    /**
+     * An interrupt takes effect only after the command has ended, since a killed one leaves services running. After {@link #stopTimeoutMs}
+     * the command goes on, and {@code stop} repeats it if this process ends first.
+     */
+    private void runStopCommand(PendingStop stop) throws IOException, InterruptedException {
+        FutureTask<String> task = new FutureTask<>(() -> {
+            try (stop) {
+                return runCommand("stop", file.commands().stop());
+            }
+        });
+        startInParallel(Stream.of(task))
+                .completeOnTimeout(null, stopTimeoutMs.getAsLong(), TimeUnit.MILLISECONDS)
+                .join();
+        if (!task.isDone()) {
+            hasAbandonedStop = true;
+            LOGGER.warn(ABANDONED_STOP_MESSAGE);
+            return;
+        }
         try {
             task.get();
         } catch (ExecutionException e) {
@@ -432,10 +462,13 @@ final class SystemProcesses implements ServiceProcesses {
 
     /** Each closer gets a thread, so that all share their scans of the process table and their waits. */
     static void closeInParallel(Stream<Runnable> closers) {
-        CompletableFuture.allOf(closers.map(closer ->
-                                CompletableFuture.runAsync(closer, task -> new Thread(task, "stop-process").start()))
-                        .toArray(CompletableFuture[]::new))
-                .join();
+        startInParallel(closers).join();
+    }
+
+    private static CompletableFuture<Void> startInParallel(Stream<Runnable> closers) {
+        return CompletableFuture.allOf(closers.map(
+                        closer -> CompletableFuture.runAsync(closer, task -> new Thread(task, "stop-process").start()))
+                .toArray(CompletableFuture[]::new));
     }
 
     @Override
