@@ -23,6 +23,9 @@ Only the chosen options were built, so the others have no numbers.
 | Keep the paths in a file of the machine | It would also cover later campaigns, but nothing says when such a record expires. |
 | Log the paths | Chosen. The first scan after a write has to come early: the baseline's window lasts 35 s, and a worker may stop during it. |
 
+**Cost.** A correct stateless system with 8 injection points and a window of 5 s, on four workers, took 111 s, against 41 s with 0.6.0 and 43 s with `copies: 2`
+(one run each, on three busy cores). The factor grows with the number of workers.
+
 **Details.**
 
 - The answers to verify were cleared whenever the attempts in progress were invalidated, although their results still counted. Logged answers last until the search starts again.
