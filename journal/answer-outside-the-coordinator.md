@@ -37,9 +37,15 @@ The large meshes have three alternative archives, 409 findings and 512 request c
 | examples/playback.yaml, 32 idle cores, five alternating runs | 8.3 to 9.1 s before, and 8.2 to 9.1 s after, with equal counts |
 | 2.3 billion sets, one coordinator, 4 cores of a busy machine, one run | Complete within `--max-duration 120s`. No entry took 1 s. Another team's `status` took at most 4.2 s, against 2.1 s when idle. |
 | 9.1 billion sets in about 20 million nodes, embedded, the same cores, one run | 28 s from the end of the search to the end of the command: 2 s to decode, 16 s to unite, 3 s to write, and 7 s for the reports |
+| Three coordinators, 32 idle cores, `--max-duration 60s`, three alternating runs: before | Entries of up to 7.3 s, and `cluster-unavailable` with 0 experiments |
+| The same, after | No entry took 1 s. `max-duration` with 409 findings and 3.5 to 3.7 billion sets. `export` gave the same counts, in 18 to 23 s and about 3 GiB. |
+
+In the last case the search stopped after 16 to 18 s, and `run` ended after 33 to 36 s. The reserve is sized for a busy machine, so an idle one leaves
+time unused.
 
 ## Wrong guesses
 
+- **Reports were made rarer, since they no longer merge.** With one report for 256 answers in place of 32, that last case ended with 1 of its 409 findings.
 - **The merge of the chains was expected to dominate the union.** It is a sixth. Most of the time went into the hash table of the result's nodes, where each probe
   read another node. Keeping the hash in the slot took the union from 21 to 15 s.
 - **Reading the stored diagram took 13 s,** all of it in a search for duplicate nodes, which change no set. Without it, that takes 0.5 s. The parse of the message takes 1.5 s either way.
