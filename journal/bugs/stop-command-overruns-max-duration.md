@@ -6,5 +6,5 @@
   A read or a write has a thread of its own, which is abandoned if it is blocked for the last second of the duration. A reader that computes keeps its 20 s, so a loaded machine still gives a result.
   An abandoned write to standard output gives exit code 4, as any failed one does.
 - **Rejected.** Killing the command would leave the services running. Reserving its whole timeout would take 120 s from every budget.
-- **Tests.** `TimeLimitTest.slowStopCommandEnds`, `.blockedWriteOfTheResultEnds`, `.blockedReadOfAnInputFileEndsWithinAShortDuration`, and `RunDeadlineTest`.
+- **Tests.** `TimeLimitTest.slowStopCommandEnds`, `.blockedWriteOfTheResultEnds`, and `RunDeadlineTest` for the times. On the real clock, a test of the read failed in a pause of the JVM.
 - **Open.** A write to a hung disk is still awaited: it looks like a slow sync, and abandoning that would lose the verdict.

@@ -1,10 +1,17 @@
 package org.ldfi.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.lang3.function.Failable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +52,39 @@ class RunDeadlineTest {
         assertThat(new RunDeadline(40_000, () -> 2_000).getStartTimeoutMs()).isEqualTo(30_000);
         assertThat(new RunDeadline(40_000, () -> 39_000).getStartTimeoutMs()).isEqualTo(4_000);
         assertThat(new RunDeadline(0, () -> 2_000).getStartTimeoutMs()).isZero();
+    }
+
+    /** The clock stops where the polls must begin to end the read within the duration. */
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aBlockedReadEndsWithinAShortDuration() throws IOException {
+        Pipe pipe = Pipe.open();
+        AtomicLong clockMs = new AtomicLong();
+        RunDeadline deadline = new RunDeadline(5_000, clockMs::get);
+
+        try (Pipe.SourceChannel source = pipe.source();
+                Pipe.SinkChannel unused = pipe.sink()) {
+            assertThatThrownBy(() -> deadline.readInput(() -> {
+                        clockMs.set(5_000 - BlockingCall.DETECTION_TIME_MS);
+                        return Failable.call(() -> source.read(ByteBuffer.allocate(1)));
+                    }))
+                    .hasMessageContaining("before the input files");
+        }
+    }
+
+    @Test
+    void aReaderThatIsNotBlockedMayOutlastAShortDuration() {
+        Semaphore clockReads = new Semaphore(0);
+        RunDeadline deadline = new RunDeadline(5_000, () -> {
+            clockReads.release();
+            return clockReads.availablePermits() <= 2 ? 0 : 19_000;
+        });
+
+        assertThat(deadline.readInput(() -> {
+                    clockReads.acquireUninterruptibly(30);
+                    return "text";
+                }))
+                .isEqualTo("text");
     }
 
     /** The clock advances by the interval of the polls at each of them. */

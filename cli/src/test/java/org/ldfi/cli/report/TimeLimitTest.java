@@ -31,15 +31,7 @@ class TimeLimitTest {
 
     @Test
     void blockedReadOfAnInputFileEnds() throws Exception {
-        assertBlockedReadEnds(25);
-    }
-
-    @Test
-    void blockedReadOfAnInputFileEndsWithinAShortDuration() throws Exception {
-        assertBlockedReadEnds(5);
-    }
-
-    private void assertBlockedReadEnds(int maxDurationSeconds) throws Exception {
+        int maxDurationSeconds = 25;
         Path pipe = root.resolve("mesh.yaml");
         new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
 
