@@ -20,7 +20,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** An output directory of each format version, which every later release must read. See scripts/write-fixtures. */
 @ParameterizedClass
-@ValueSource(ints = {1, 2, 3, 4, 5, 6})
+@ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
 class StoredCampaignTest {
     private final Path stored;
 

@@ -50,7 +50,9 @@ class StoredCoordinatorIT {
         "5, killed",
         "5, stopped",
         "6, killed",
-        "6, stopped"
+        "6, stopped",
+        "7, killed",
+        "7, stopped"
     })
     void anUpgradeKeepsCampaignsVerdictsAndExperiments(int formatVersion, String shutdown) throws IOException {
         boolean isReconstructed = formatVersion < 4 && shutdown.equals("killed");

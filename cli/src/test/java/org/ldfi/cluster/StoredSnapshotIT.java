@@ -16,7 +16,7 @@ class StoredSnapshotIT {
     private static final Path RESOURCES = Path.of("cli/src/test/resources/org/ldfi");
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
     void snapshotExportsItsFinishedCampaignAndContinuesTheOthers(int formatVersion, @TempDir Path directory)
             throws IOException {
         Path output = directory.resolve("output");
