@@ -76,6 +76,10 @@ final class CampaignDriver {
     private @Nullable CapacityException refusal;
     private long refusalNanos;
     private boolean isCancelled;
+
+    /** The parts that are still in {@link #queue}, and that this command exports although an earlier one has submitted them. */
+    private int adoptedCount;
+
     private volatile Optional<Long> campaignId = Optional.empty();
 
     private final class Part {
@@ -142,14 +146,11 @@ final class CampaignDriver {
         try (display) {
             repeatUntilAnswered(this::selectParts);
             output.storeInputs();
-            while (!runningParts.isEmpty() || canStartPart()) {
-                repeatUntilAnswered(() -> {
-                    startParts();
-                    pollParts();
-                });
-            }
+            awaitParts();
+            repeatUntilAnswered(this::adoptLoggedParts);
+            awaitParts();
         }
-        int unstartedCount = queue.size() + (nextPart == null ? 0 : 1);
+        int unstartedCount = queue.size() + (nextPart == null ? 0 : 1) - adoptedCount;
         if (unstartedCount > 0) {
             String parts = plan.isDivided() ? Formats.formatCount(unstartedCount, "part") : "the campaign";
             String remedy = " started; repeat the command with --output " + Formats.quotePath(output.getPath());
@@ -159,6 +160,40 @@ final class CampaignDriver {
                             ? "The campaign was cancelled before " + parts + remedy + " to resume it."
                             : "The time budget ran out before " + parts + remedy + " and a larger --max-duration."
                                     + (refusal == null ? "" : " The cluster was full: " + refusal.getMessage()));
+        }
+    }
+
+    private void awaitParts() {
+        while (!runningParts.isEmpty() || canStartPart()) {
+            repeatUntilAnswered(() -> {
+                startParts();
+                pollParts();
+            });
+        }
+    }
+
+    /** If this command ends before it reaches a part that an earlier one has left in the log, that part is stopped and exported too. */
+    private void adoptLoggedParts() {
+        if (campaignId.isEmpty() || (queue.size() == 0 && nextPart == null)) {
+            return;
+        }
+        List<Optional<CampaignSummary>> summaries = client.findGroup(
+                        plan.manifest().submissionKey())
+                .map(GroupStatus::parts)
+                .orElse(List.of());
+        for (int index = 0; index < summaries.size(); index++) {
+            if (summaries.get(index).isPresent()
+                    && !completeIndexes.get(index)
+                    && !exportedReasonsByIndex.containsKey(index)) {
+                Part part = new Part(index, getDefinition(index));
+                part.campaignId = summaries.get(index).orElseThrow().getCampaignId();
+                runningParts.put(index, part);
+                if (nextPart != null && nextPart.index == index) {
+                    nextPart = null;
+                } else {
+                    adoptedCount++;
+                }
+            }
         }
     }
 

@@ -213,6 +213,11 @@ public final class CampaignOutput implements AutoCloseable {
             throw new InputException(
                     getPath() + ": the campaign has no result.json yet; repeat its 'ldfi run' command to resume it");
         }
+        for (int index = 0; index < partOptions.size(); index++) {
+            if (findResult(index).isEmpty()) {
+                partOptions.get(index).storeGivenInputs(layout.resolvePart(index));
+            }
+        }
         return layout.publishResult(out, false);
     }
 

@@ -254,6 +254,22 @@ class CampaignDriverTest {
     }
 
     @Test
+    void resumeThatEndsEarlyExportsThePartsOfTheKilledCommand() {
+        assertThatThrownBy(() -> runCampaign((request, call) -> {
+                    if (request instanceof ExportRequest) {
+                        throw new KillException();
+                    }
+                    return call.get();
+                }))
+                .isInstanceOf(KillException.class);
+        elapsedMs.set(DURATION_MS);
+
+        runCampaign((request, call) -> call.get());
+
+        assertThat(PartsDirectory.listCampaigns(output)).hasSize(2);
+    }
+
+    @Test
     void clusterThatIsFullUntilTheDeadlineGivesAnIncompleteResult() {
         int exitCode = runCampaign(
                 (request, call) -> {

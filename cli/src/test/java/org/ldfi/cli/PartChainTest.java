@@ -109,6 +109,42 @@ class PartChainTest {
     }
 
     @Test
+    void reportGivesABaselineToAPartThatNeverStarted() {
+        runNight("monday").assertExitCode(ExitCode.FINDINGS);
+        runNight("tuesday", phoneOption, "--max-duration=1ms").assertExitCode(ExitCode.INCOMPLETE);
+        runLdfi("report", directory.resolve("tuesday"), formatBaseline("monday"))
+                .assertExitCode(ExitCode.INCOMPLETE);
+        runLdfi("report", directory.resolve("tuesday")).assertExitCode(ExitCode.INCOMPLETE);
+
+        assertThat(runNight("wednesday", phoneOption, formatBaseline("tuesday"))
+                        .assertExitCode(ExitCode.FINDINGS)
+                        .out())
+                .contains("STILL FAILING");
+    }
+
+    @Test
+    void scopeOfOptionsInheritsTheOpenFindingsOfEveryScope() throws IOException {
+        Files.writeString(
+                mesh,
+                MESH.replace(
+                        "\nservices:",
+                        "\n  art: {fault_kinds: [crash], include: ['crash:art*'], max_faults: 1}\nservices:"));
+        runNight("monday", "--flow=play").assertExitCode(ExitCode.FINDINGS);
+
+        CommandResult tuesday = runNight(
+                "tuesday",
+                "--flow=play",
+                "--fault-kinds=outage",
+                "--exclude=outage:edge",
+                phoneOption,
+                formatBaseline("monday"));
+
+        assertThat(tuesday.assertExitCode(ExitCode.FINDINGS).out())
+                .contains("STILL FAILING")
+                .doesNotContain("no part of this campaign");
+    }
+
+    @Test
     void addedScopeLeavesTheBaselineToItsOwnScope() throws IOException {
         runNight("monday", "--flow=play").assertExitCode(ExitCode.FINDINGS);
         Files.writeString(

@@ -2,6 +2,7 @@ package org.ldfi.cli.report;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -58,16 +59,22 @@ public final class PartBaselines {
 
     /**
      * Returns the part with an equal key. Without one, a scope without a name matches every scope, since it may share faults with each.
-     * Of several such matches, the last has the largest fault sets.
+     * The last scope comes first, since it has the largest fault sets.
      */
+    List<Path> listBaselines(PartKey key) {
+        boolean hasEqualKey =
+                candidates.stream().anyMatch(candidate -> candidate.key().equals(key));
+        List<Path> paths = candidates.stream()
+                .filter(candidate -> hasEqualKey ? candidate.key().equals(key) : isComparable(candidate.key(), key))
+                .map(Candidate::path)
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.reverse(paths);
+        return paths;
+    }
+
+    /** Returns the part whose experiments and result the part with {@code key} starts from. */
     Optional<Path> findBaseline(PartKey key) {
-        return candidates.stream()
-                .filter(candidate -> candidate.key().equals(key))
-                .findFirst()
-                .or(() -> candidates.stream()
-                        .filter(candidate -> isComparable(candidate.key(), key))
-                        .reduce((first, last) -> last))
-                .map(Candidate::path);
+        return listBaselines(key).stream().findFirst();
     }
 
     /** An undivided campaign may change its scope and its given fault: the comparison keeps the findings that it cannot inject. */
@@ -89,7 +96,8 @@ public final class PartBaselines {
 
     /** Returns the requests of the open findings that the part with {@code key} inherits. */
     public List<Request> listOpenRequests(PartKey key) {
-        return findBaseline(key).flatMap(PartBaselines::readOpenFindings).stream()
+        return listBaselines(key).stream()
+                .flatMap(path -> readOpenFindings(path).stream())
                 .flatMap(pending -> pending.changes().stream())
                 .map(change -> change.finding().request())
                 .distinct()
@@ -99,7 +107,7 @@ public final class PartBaselines {
     /** Returns a warning if a part of the baseline has open findings, and is paired with none of {@code keys}. */
     public Optional<String> describeUnpairedParts(List<PartKey> keys) {
         Set<Path> pairedPaths =
-                keys.stream().flatMap(key -> findBaseline(key).stream()).collect(Collectors.toSet());
+                keys.stream().flatMap(key -> listBaselines(key).stream()).collect(Collectors.toSet());
         List<String> paths = candidates.stream()
                 .map(Candidate::path)
                 .filter(path -> !pairedPaths.contains(path))

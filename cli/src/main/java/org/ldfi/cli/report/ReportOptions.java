@@ -44,6 +44,7 @@ import org.ldfi.report.problem.Problem;
 import org.ldfi.report.problem.ProblemFile;
 import org.ldfi.report.store.AtomicFiles;
 import org.ldfi.report.store.CampaignDirectory;
+import org.ldfi.report.store.CampaignDirectoryWriter;
 import org.ldfi.report.store.CampaignResult;
 import org.ldfi.report.store.PartKey;
 import org.ldfi.report.store.PartsDirectory;
@@ -85,6 +86,13 @@ public final class ReportOptions {
     private final Map<String, Pin> baselinePins = new TreeMap<>();
     private @Nullable BaselinePins pinsOfAllParts;
     private @Nullable Comparison pendingComparison;
+
+    /** The parts of the baseline that match this one besides that in {@link #baselinePath}. */
+    private List<Path> otherBaselinePaths = List.of();
+
+    /** Whether {@link #pendingComparison} has open findings that the part in {@link #baselinePath} lacks. */
+    private boolean hasOtherFindings;
+
     private @Nullable TargetFactory attachedFactory;
     /** The only target that the reports may start. The one that the directory pins may come from anyone. */
     private @Nullable TargetSpec attachedTarget;
@@ -119,6 +127,8 @@ public final class ReportOptions {
         }
         ReportOptions options = new ReportOptions();
         options.baselinePath = baselines.findBaseline(key).orElse(null);
+        options.otherBaselinePaths =
+                baselines.listBaselines(key).stream().skip(1).toList();
         options.acceptedFile = acceptedFile;
         options.ciVariable = baselinePath == null ? ciVariable : null;
         options.command = command;
@@ -132,6 +142,8 @@ public final class ReportOptions {
         givenAcceptances = acceptedFile == null ? List.of() : AcceptedFindingsFile.read(acceptedFile);
         if (baselinePath != null) {
             pendingComparison = PartBaselines.readOpenFindings(baselinePath).orElse(null);
+            otherBaselinePaths.forEach(
+                    path -> PartBaselines.readOpenFindings(path).ifPresent(this::addOpenFindings));
             checkBaselineDiffers(outputPath);
         }
         lockedPins = acceptedFile == null
@@ -148,6 +160,12 @@ public final class ReportOptions {
                 && !Set.of("", "0", "false").contains(ciVariable.toLowerCase(Locale.ROOT))) {
             checkPinsExist(outputPath);
         }
+    }
+
+    private void addOpenFindings(Comparison other) {
+        Comparison united = pendingComparison == null ? other : pendingComparison.addOpenFindings(other);
+        hasOtherFindings |= !united.equals(pendingComparison);
+        pendingComparison = united;
     }
 
     /** A CI job without a baseline keeps no state, so a pin at first use would accept whatever each run finds. */
@@ -210,6 +228,20 @@ public final class ReportOptions {
         return documents;
     }
 
+    /** Stores the inputs of a part that never started. Without {@code --accepted}, the accepted findings of its run still apply. */
+    public void storeGivenInputs(Path partPath) {
+        if (hasInputs()) {
+            CampaignDirectory directory = CampaignDirectory.ofPart(partPath);
+            Map<String, Object> documents = createDocuments(directory);
+            documents.put(CampaignDirectory.ACCEPTANCES_FILE, attachPins(selectAcceptances(directory), directory));
+            CampaignDirectoryWriter.writeDocuments(partPath, documents);
+        }
+    }
+
+    private List<Acceptance> selectAcceptances(CampaignDirectory directory) {
+        return acceptedFile == null ? StoredAcceptances.read(directory) : givenAcceptances;
+    }
+
     /**
      * Returns the targets for a campaign that runs in this process. The reports take their traces from these targets
      * and, if one is missing, from {@code factory}, which must stay open: a second copy of its services may not start.
@@ -262,7 +294,7 @@ public final class ReportOptions {
 
     /** Writes the reports again. Without {@code --accepted}, the accepted findings of the last reports still apply. */
     public Report rewriteReports(CampaignDirectory directory) {
-        List<Acceptance> acceptances = acceptedFile == null ? StoredAcceptances.read(directory) : givenAcceptances;
+        List<Acceptance> acceptances = selectAcceptances(directory);
         return useSource(
                 directory, true, source -> writeReports(directory, source, UnaryOperator.identity(), acceptances));
     }
@@ -282,10 +314,11 @@ public final class ReportOptions {
         StoredAcceptances stored = attachPins(acceptances, directory);
         stored.write(directory);
         CampaignDirectory baseline = Optional.ofNullable(baselinePath)
+                .filter(path -> !hasOtherFindings)
                 .flatMap(CampaignDirectory::findResult)
                 .orElse(null);
         if (baseline == null && pendingComparison != null) {
-            // The baseline's part never started, and has only passed on its open findings.
+            // The baseline's part never started, or is one of several, so only the open findings are compared.
             pendingComparison.write(directory);
         }
         Rerunner rerunner = rerunnerAdapter.apply(new LocalRerunner(

@@ -232,6 +232,20 @@ public record Comparison(
         }
     }
 
+    /** Returns this pending comparison with the further findings of {@code other}. */
+    public Comparison addOpenFindings(Comparison other) {
+        Map<String, Change> changesById = new LinkedHashMap<>();
+        Stream.concat(changes.stream(), other.changes.stream())
+                .forEach(change -> changesById.putIfAbsent(change.finding().id(), change));
+        return new Comparison(
+                baseline,
+                baselineStartedAt,
+                experimentCount,
+                coldExperimentCount,
+                List.copyOf(changesById.values()),
+                reruns);
+    }
+
     /** Returns the pending comparison with the findings of {@code baseline}, and the earlier ones that it did not resolve. */
     public static Comparison createPending(CampaignDirectory baseline) {
         CampaignResult result = baseline.readResult();

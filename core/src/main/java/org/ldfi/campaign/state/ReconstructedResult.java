@@ -92,26 +92,38 @@ final class ReconstructedResult {
                 .map(CountedExperiment::judgement)
                 .filter(judgement -> judgement.cause() != null)
                 .forEach(judgement -> repeatCounts.merge(Signature.of(judgement), -1, Integer::sum));
-        findings =
-                failures.stream()
-                        .collect(Collectors.groupingBy(
-                                run -> getFindingCause(run).computeId()))
-                        .values()
-                        .stream()
-                        .flatMap(runs -> runs.stream()
-                                .filter(run -> repeatCounts.getOrDefault(Signature.of(run.judgement()), 0) > 0)
-                                .limit(1)
-                                .map(representative -> createFinding(representative, runs)))
-                        .sorted(Comparator.comparing((Finding finding) ->
-                                        finding.experiment().faults())
-                                .thenComparing(Finding::id))
-                        .toList();
+        findings = selectFindings(repeatCounts);
         isComplete = hasRunEverySet
                 && findings.size()
                         == failures.stream()
                                 .map(run -> getFindingCause(run).computeId())
                                 .distinct()
                                 .count();
+    }
+
+    /**
+     * The history does not say which experiment a repeat belongs to, and all runs without an answer have one signature. So each repeat
+     * confirms one finding, the smallest first, and no such run does if a subset of its faults has failed.
+     */
+    private List<Finding> selectFindings(Map<Signature, Integer> repeatCounts) {
+        Set<CountedExperiment> minimalRuns = Set.copyOf(hasRunEverySet ? failures : selectMinimalRuns(failures));
+        Map<String, List<CountedExperiment>> runsById = failures.stream()
+                .collect(Collectors.groupingBy(run -> getFindingCause(run).computeId()));
+        List<Finding> selected = new ArrayList<>();
+        for (CountedExperiment run : failures) {
+            String id = getFindingCause(run).computeId();
+            Signature signature = Signature.of(run.judgement());
+            if (runsById.containsKey(id)
+                    && repeatCounts.getOrDefault(signature, 0) > 0
+                    && (run.judgement().evidenceDigest() != 0 || minimalRuns.contains(run))) {
+                repeatCounts.merge(signature, -1, Integer::sum);
+                selected.add(createFinding(run, Objects.requireNonNull(runsById.remove(id))));
+            }
+        }
+        selected.sort(
+                Comparator.comparing((Finding finding) -> finding.experiment().faults())
+                        .thenComparing(Finding::id));
+        return selected;
     }
 
     /** Only a solver job or a probe lets a search predict a set. Real services never share a run between requests. */

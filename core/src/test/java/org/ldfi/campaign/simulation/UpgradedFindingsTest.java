@@ -70,9 +70,20 @@ class UpgradedFindingsTest {
         assertEveryUpgradeKeepsFindings(StopReason.STOP_REASON_CANCELLED);
     }
 
+    @Test
+    void aPackThatExitsBecomesNoFinding() {
+        runCampaignWithExit(3, SearchOptions.Mode.GUARDED);
+
+        assertEveryUpgradeKeepsFindings(StopReason.STOP_REASON_CANCELLED);
+    }
+
     private void runCampaignWithExit() {
+        runCampaignWithExit(1, SearchOptions.Mode.WHOLE_RUN);
+    }
+
+    private void runCampaignWithExit(int maxFaults, SearchOptions.Mode mode) {
         CampaignDefinition.Builder definition =
-                cluster.defineDeployedCampaign("example", Meshes.EXAMPLE, 1, SearchOptions.Mode.WHOLE_RUN);
+                cluster.defineDeployedCampaign("example", Meshes.EXAMPLE, maxFaults, mode);
         cluster.checker.comparesWithOracle = false;
         cluster.getTarget("example").behaviour = (run, evidence) ->
                 run.experiment().faults().getIds().contains("crash:ratings.0")
