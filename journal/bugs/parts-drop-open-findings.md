@@ -9,4 +9,5 @@ Found by an independent model tester of the [single client path](../one-client-p
 | A resume that ended by its budget reported no result for a part whose finding the killed run had confirmed. | The driver exported only the parts that it had submitted itself. | Before it ends, it stops and exports the other parts of the log. | `CampaignDriverTest.resumeThatEndsEarlyExportsThePartsOfTheKilledCommand` |
 
 **Open.** The same tester showed that `run --cluster` gives up after 20 s if there is no leader at its start, whatever its `--max-duration`. Its result is `incomplete`. The plan needs
-the cluster's status, and a wrong `--cluster` should not look like a hang. `known-issues/parts/outage-at-start-ends-run` shows it.
+the cluster's status, and a wrong `--cluster` should not look like a hang. Such a retry also deletes `unfinished-run.json`, so `report` no longer fetches what a killed run has left on the
+cluster. `known-issues/parts` has a reproduction of each.

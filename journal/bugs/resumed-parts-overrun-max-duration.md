@@ -5,3 +5,6 @@
 - **Cause:** Their reports were written after the search had used the budget.
 - **Fix:** The driver writes one between two polls. The replay of an embedded log still has no deadline.
 - **Test:** `CampaignDriverTest.finishedPartsGetTheirReportsWhileTheOthersRun`.
+
+**Open.** With a budget of 60 s it then took 62 s once, and 72 s under heavy load, against 52 s for the control. The final report and the replay of the embedded log have no deadline; neither
+was profiled. `known-issues/limits/resumed-parts-overrun-max-duration` shows it on a busy machine.
