@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: run.sh LAUNCHER. Exit code 1: the bug exists; 0: the result is right; 2: the run shows neither.
-source "$(dirname "$(readlink -f "$0")")/common.sh"
+source "$(dirname "$(readlink -f "$0")")/../lib/common.sh"
 
 cp "$script_directory/mesh.yaml" .
 start_cluster 1 --workers 1 --slots 2
