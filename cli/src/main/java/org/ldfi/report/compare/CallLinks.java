@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -83,8 +84,9 @@ final class CallLinks {
         Map<List<String>, String> knownLinks = new HashMap<>();
         for (FindingProfile known : knownProfiles) {
             streamPaths(known.sets())
-                    .forEach(path ->
-                            findLink(path, known.links()).ifPresent(link -> knownLinks.putIfAbsent(path, link)));
+                    .forEach(path -> findLink(path, known.links())
+                            .or(() -> findMovedLink(path))
+                            .ifPresent(link -> knownLinks.putIfAbsent(path, link)));
         }
         return fault -> {
             if (!fault.kind().isOnAttempt()) {
@@ -98,6 +100,39 @@ final class CallLinks {
                             ? StringUtils.substringBefore(parent, '.')
                             : linksByPath.getOrDefault(path, knownLinks.getOrDefault(path, parent)));
         };
+    }
+
+    /** Returns the only link of the calls whose path has the last two names of {@code path}, for a pin without links. */
+    private Optional<String> findMovedLink(List<String> path) {
+        if (linksByPath.containsKey(path)) {
+            return Optional.empty();
+        }
+        String suffix = formatSuffix(path, 2);
+        List<String> links = linksByPath.entrySet().stream()
+                .filter(entry -> formatSuffix(entry.getKey(), 2).equals(suffix))
+                .map(Map.Entry::getValue)
+                .distinct()
+                .toList();
+        return links.size() == 1 ? Optional.of(links.get(0)) : Optional.empty();
+    }
+
+    /** Returns a clause on a faulted call in {@code sets} whose path {@code knownProfiles} have, and whose link they lack. */
+    Optional<String> findChangedLink(FindingSets sets, List<FindingProfile> knownProfiles) {
+        if (knownProfiles.stream().anyMatch(known -> known.links().isEmpty())) {
+            return Optional.empty();
+        }
+        Set<List<String>> knownPaths = knownProfiles.stream()
+                .flatMap(known -> streamPaths(known.sets())
+                        .filter(path -> findLink(path, known.links()).isPresent()))
+                .collect(Collectors.toSet());
+        return streamPaths(sets)
+                .filter(knownPaths::contains)
+                .flatMap(path -> Stream.ofNullable(linksByPath.get(path)))
+                .filter(link ->
+                        knownProfiles.stream().noneMatch(known -> known.links().containsValue(link)))
+                .findFirst()
+                .map(link -> "it now also fails under a fault in the call "
+                        + link.replace(">", " -> ").strip());
     }
 
     private static Optional<String> findLink(List<String> path, Map<String, String> linksBySuffix) {

@@ -141,7 +141,34 @@ public final class CampaignProfiles {
                 ? getCountingRuns().collectEmulatedRuns(finding, getInputs().storedIndexes(), source)
                 : List.of();
         return profile.withContent(
-                new Symptoms(symptoms.example(), runs, calls, symptoms.faultedCalls()), profile.sets());
+                createSymptoms(finding, symptoms.example(), runs, calls, symptoms.faultedCalls()), profile.sets());
+    }
+
+    private Symptoms createSymptoms(
+            FindingRecord finding,
+            Symptoms.Run example,
+            List<Symptoms.Run> runs,
+            Symptoms.@Nullable Calls calls,
+            FaultedCalls faultedCalls) {
+        List<String> partialKeys = hasCountingRuns(finding, example)
+                ? getCountingRuns()
+                        .selectPartialKeys(
+                                finding,
+                                listStoredKeys(),
+                                Stream.concat(Stream.of(example), runs.stream())
+                                        .distinct()
+                                        .toList())
+                : List.of();
+        return new Symptoms(example, runs, calls, faultedCalls, partialKeys);
+    }
+
+    private List<String> listStoredKeys() {
+        return getInputs().storedIndexes().stream()
+                .map(getOptions().requests()::get)
+                .map(getRequestKeys()::computeKey)
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private boolean hasCountingRuns(FindingRecord finding, Symptoms.Run example) {
@@ -173,7 +200,8 @@ public final class CampaignProfiles {
                 shared.sampleDigest(),
                 finding.seed(),
                 knownSize,
-                new Symptoms(
+                createSymptoms(
+                        finding,
                         example,
                         hasCountingRuns(finding, example)
                                 ? shared.countingRuns().selectRuns(finding)
@@ -189,13 +217,7 @@ public final class CampaignProfiles {
                 sets,
                 getFacts().part(),
                 isSearched ? result.scope().seeds() : List.of(),
-                shared.storedIndexes().stream()
-                        .filter(index -> isSearched)
-                        .map(getOptions().requests()::get)
-                        .map(shared.requestKeys()::computeKey)
-                        .distinct()
-                        .sorted()
-                        .toList(),
+                isSearched ? listStoredKeys() : List.of(),
                 finding.runsOnRealServices() ? Map.of() : shared.links().selectLinks(sets),
                 knownSize == null ? null : result.startedAt());
     }

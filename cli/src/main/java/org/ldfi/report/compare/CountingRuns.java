@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
@@ -89,6 +90,68 @@ final class CountingRuns {
                 .filter(rerun -> rerun.cause() != null)
                 .map(rerun -> createRun(rerun.experiment(), rerun.reason()))
                 .toList();
+    }
+
+    /** Returns those of {@code keys} whose requests have more failing experiments of {@code finding} than {@code runs} has. */
+    List<String> selectPartialKeys(FindingRecord finding, List<String> keys, List<Symptoms.Run> runs) {
+        List<Request> requests = directory.readManifest().options().requests();
+        long[] setCounts = new long[requests.size()];
+        directory
+                .readFailingSets()
+                .filterLabels(label -> label.findingId().equals(finding.id()))
+                .countSets(
+                        (label, size, count) -> label.requests().stream().forEach(index -> setCounts[index] += count));
+        return keys.stream()
+                .filter(key -> {
+                    Map<Request, Long> countsByClass = new HashMap<>();
+                    requestKeys.findIndexes(key).stream()
+                            .filter(index -> setCounts[index] > 0)
+                            .forEach(index -> countsByClass.merge(
+                                    requestKeys.toClass(requests.get(index)), setCounts[index], Math::max));
+                    return countsByClass.values().stream()
+                                    .mapToLong(Long::longValue)
+                                    .sum()
+                            > runs.stream()
+                                    .filter(run -> run.getRequestKey().equals(key))
+                                    .count();
+                })
+                .toList();
+    }
+
+    /**
+     * Returns some experiments of {@code finding} that did not show it in the campaign of {@code known}, although that had their set,
+     * seed and request. An unchanged target gives none.
+     */
+    List<Experiment> listNewFailures(FindingRecord finding, FindingProfile known) {
+        Map<Integer, String> keysByIndex = new HashMap<>();
+        for (String key : known.requestKeys()) {
+            if (!known.symptoms().partialRequestKeys().contains(key)) {
+                requestKeys.findIndexes(key).stream()
+                        .limit(MAX_RUN_COUNT)
+                        .forEach(index -> keysByIndex.put(index, key));
+            }
+        }
+        BitSet indexes = new BitSet();
+        keysByIndex.keySet().forEach(indexes::set);
+        List<Request> requests = directory.readManifest().options().requests();
+        List<Experiment> experiments = listSmallestSets(finding, indexes).stream()
+                .filter(set -> known.seeds().contains(set.seed())
+                        && known.isCompleteAt(set.faults().size())
+                        && known.sets().containsSet(set.faults()))
+                .flatMap(set -> set.requests().stream()
+                        .filter(index -> !hasRunOfSubset(known, keysByIndex.getOrDefault(index, ""), set))
+                        .mapToObj(index -> new Experiment(set.seed(), requests.get(index), set.faults())))
+                .toList();
+        return selectDiverse(experiments, MAX_RUN_COUNT, this::findReason);
+    }
+
+    private static boolean hasRunOfSubset(FindingProfile known, String requestKey, FailingSet set) {
+        return known.symptoms()
+                .streamRuns()
+                .flatMap(run -> Stream.ofNullable(run.experiment()))
+                .anyMatch(stored -> stored.seed() == set.seed()
+                        && stored.requestKey().equals(requestKey)
+                        && stored.faults().faults().stream().allMatch(set.faults()::contains));
     }
 
     private List<Experiment> listOwnRuns(FindingRecord finding) {

@@ -133,7 +133,7 @@ public final class FindingJudge {
 
     /**
      * The profiles of the finding's own part and id decide. Without any, those of every other part must have its symptoms. A part has several
-     * if the finding was accepted again, and one of them suffices.
+     * if the finding was accepted again, and one of them suffices for the requests that it has sampled.
      */
     Decision compareProfiles(FindingRecord finding, Reference reference) {
         List<FindingProfile> knownProfiles = reference.listProfiles();
@@ -149,10 +149,20 @@ public final class FindingJudge {
                 known -> known.id().equals(finding.id()));
         Decision decision = Decision.COVERED;
         for (List<FindingProfile> ofOnePart : groupByPart(deciding)) {
-            decision = decision.combineWith(ofOnePart.stream()
+            Decision best = ofOnePart.stream()
                     .map(decisions::get)
                     .reduce((first, second) -> second.kind().compareTo(first.kind()) < 0 ? second : first)
-                    .orElseThrow());
+                    .orElseThrow();
+            decision = decision.combineWith(best);
+            List<FindingProfile> covering = ofOnePart.stream()
+                    .filter(known ->
+                            Objects.requireNonNull(decisions.get(known)).kind() == best.kind())
+                    .toList();
+            for (FindingProfile known : ofOnePart) {
+                if (!covering.contains(known)) {
+                    decision = decision.combineWith(comparer.compareOverriddenRuns(known, covering));
+                }
+            }
         }
         if (decision.kind() == Decision.Kind.EXCEEDS) {
             return decision;
@@ -166,6 +176,10 @@ public final class FindingJudge {
         decision = decision.combineWith(
                         sets.compareSets(deciding.stream().filter(hasSymptoms).toList()))
                 .combineWith(SymptomComparer.toDecision(profiles.findNewRequest(finding, matches)));
+        if (isEmulated) {
+            decision = decision.combineWith(SymptomComparer.toDecision(profiles.getLinks()
+                    .findChangedLink(profiles.createProfile(finding).sets(), matches)));
+        }
         Experiment witness = evidence.witnesses().get(finding.id());
         if (reference.isPin() && witness != null && decision.isCovered()) {
             decision = sets.compareWitness(witness);

@@ -92,6 +92,10 @@ public final class FindingSets {
         return diagram.getFaults();
     }
 
+    boolean containsSet(FaultSet faults) {
+        return diagram.findSubsets(faults).stream().anyMatch(set -> set.faults().equals(faults));
+    }
+
     boolean isEmpty() {
         return diagram.countSets() == 0;
     }

@@ -17,10 +17,12 @@ import org.ldfi.model.Request;
  * Names requests by keys without their attribute values, since users commit pins, and finds the request of a key again.
  *
  * <p>A key is the request's digest. For a mesh, a colon and a digest of each attribute follow. A mesh reads only the values that its
- * conditions list, so a later version of it can rebuild an equivalent request from those digests.
+ * conditions list, so a later version of it can rebuild an equivalent request from those digests. A credential that no condition lists
+ * gets no digest, since that would confirm a guess. The key has the negated digest of each listed value instead.
  */
 final class RequestKeys {
     private static final String SEPARATOR = ":";
+    private static final String NEGATION = "!";
     private static final int ATTRIBUTE_DIGEST_LENGTH = 8;
 
     private final List<Request> sample;
@@ -28,6 +30,7 @@ final class RequestKeys {
     private final Map<String, List<Integer>> indexesByDigest = new HashMap<>();
     private final Map<Request, List<Integer>> indexesByClass = new LinkedHashMap<>();
     private final Map<String, Map.Entry<String, String>> testedValuesByDigest = new HashMap<>();
+    private final Map<String, List<Request>> classesByKey = new HashMap<>();
 
     RequestKeys(List<Request> sample, TargetFacts target) {
         this.sample = sample;
@@ -59,11 +62,13 @@ final class RequestKeys {
         if (!target.isEmulated()) {
             return digest;
         }
-        // The digest of a credential would confirm a guess.
         Map<String, String> masked = SymptomText.maskCredentials(request);
         return request.attributes().entrySet().stream()
-                .filter(attribute -> attribute.getValue().equals(masked.get(attribute.getKey())) || isTested(attribute))
-                .map(attribute -> computeAttributeDigest(attribute.getKey(), attribute.getValue()))
+                .flatMap(attribute -> attribute.getValue().equals(masked.get(attribute.getKey())) || isTested(attribute)
+                        ? Stream.of(computeAttributeDigest(attribute.getKey(), attribute.getValue()))
+                        : target.testedValues().getOrDefault(attribute.getKey(), Set.of()).stream()
+                                .map(value -> NEGATION + computeAttributeDigest(attribute.getKey(), value))
+                                .sorted())
                 .collect(Collectors.joining(",", digest + SEPARATOR, ""));
     }
 
@@ -97,7 +102,9 @@ final class RequestKeys {
     /** Returns the indexes of the sampled requests that stand for the request of {@code key}. */
     List<Integer> findIndexes(String key) {
         return canRebuild(key)
-                ? indexesByClass.getOrDefault(rebuildRequest(key), List.of())
+                ? resolveClasses(key).stream()
+                        .flatMap(request -> indexesByClass.getOrDefault(request, List.of()).stream())
+                        .toList()
                 : indexesByDigest.getOrDefault(getDigest(key), List.of());
     }
 
@@ -108,7 +115,7 @@ final class RequestKeys {
      */
     List<Request> resolveKey(String key, Supplier<Map<String, Request>> earlierRequests) {
         if (canRebuild(key)) {
-            return List.of(rebuildRequest(key));
+            return resolveClasses(key);
         }
         List<Integer> indexes = findIndexes(key);
         return indexes.isEmpty()
@@ -118,6 +125,24 @@ final class RequestKeys {
 
     private boolean canRebuild(String key) {
         return target.isEmulated() && key.contains(SEPARATOR);
+    }
+
+    /** The mesh may now list a credential that {@code key} omits, so the sampled requests that match {@code key} take precedence. */
+    private List<Request> resolveClasses(String key) {
+        return classesByKey.computeIfAbsent(key, absent -> {
+            Request rebuilt = rebuildRequest(key);
+            List<Request> classes = indexesByDigest.getOrDefault(getDigest(key), List.of()).stream()
+                    .map(index -> toClass(sample.get(index)))
+                    .distinct()
+                    .filter(request -> request.attributes()
+                            .entrySet()
+                            .containsAll(rebuilt.attributes().entrySet()))
+                    .filter(request -> request.attributes().entrySet().stream()
+                            .noneMatch(attribute -> key.contains(
+                                    NEGATION + computeAttributeDigest(attribute.getKey(), attribute.getValue()))))
+                    .toList();
+            return classes.isEmpty() ? List.of(rebuilt) : classes;
+        });
     }
 
     private Request rebuildRequest(String key) {

@@ -173,13 +173,7 @@ final class SetComparer {
         List<Experiment> experiments = listCountedSets(source, sets, isCompared).stream()
                 .map(set -> profiles.findExperiment(finding, set, source.listSeeds(), knownIndexes))
                 .toList();
-        boolean needsAnswers = profiles.getFacts().isEmulated() || (reference.isPin() && !finding.runsOnRealServices());
-        runs.collectAnswers(needsAnswers ? experiments : List.of());
-        return experiments.stream()
-                .map(experiment -> needsAnswers && !runs.hasAnswer(experiment)
-                        ? createMissingAnswer(experiment)
-                        : symptomComparer.compareRuns(List.of(experiment), knownReasons))
-                .reduce(Decision.COVERED, Decision::combineWith);
+        return symptomComparer.compareUnpinnedRuns(experiments, knownReasons);
     }
 
     private List<FaultSet> listCountedSets(FindingProfile source, FindingSets sets, Predicate<FaultSet> isCompared) {
@@ -241,7 +235,7 @@ final class SetComparer {
                 .isEmpty();
     }
 
-    private static Decision createMissingAnswer(Experiment experiment) {
+    static Decision createMissingAnswer(Experiment experiment) {
         return Decision.ofMissingProof("no rerun gave an answer for " + experiment.faults());
     }
 }

@@ -41,6 +41,7 @@ final class SymptomComparer {
     Decision compareSymptoms(FindingProfile known) {
         Symptoms knownSymptoms = known.symptoms();
         return compareCounts(known)
+                .combineWith(compareNewFailures(known))
                 .combineWith(compareCalls(known))
                 .combineWith(toDecision(symptoms.faultedCalls()
                         .findNewCall(
@@ -55,7 +56,7 @@ final class SymptomComparer {
     /** If reruns are costly and not every run is compared, a count that no known run has is the only reason to run anything. */
     private Decision compareCounts(FindingProfile known) {
         List<Run> knownRuns = known.symptoms().listCountingRuns();
-        List<String> knownReasons = knownRuns.stream().map(Run::reason).toList();
+        List<String> knownReasons = listReasons(known);
         Optional<String> unknownReason = symptoms.streamRuns()
                 .map(Run::reason)
                 .filter(reason -> findOtherCount(knownReasons, reason).isPresent())
@@ -81,8 +82,9 @@ final class SymptomComparer {
                         .orElse(Decision.COVERED));
             } else if (!isUnanswered) {
                 // A count of real services may vary, so that of any known run is no excess.
-                decision = decision.combineWith(
-                        compareRuns(inScope, finding.runsOnRealServices() ? knownReasons : List.of(run.reason())));
+                decision = decision.combineWith(compareRuns(
+                                inScope, finding.runsOnRealServices() ? knownReasons : List.of(run.reason())))
+                        .combineWith(compareCandidates(known, run, inScope));
             } else if (requiredRuns.contains(run)) {
                 decision = decision.combineWith(Decision.ofMissingProof(
                         "no rerun gave an answer for the run that failed with '" + run.reason() + "'"));
@@ -91,8 +93,107 @@ final class SymptomComparer {
         return decision;
     }
 
-    /** One of {@code candidates} is the known run, so they exceed it only if none has the counts of one of {@code knownReasons}. */
-    Decision compareRuns(List<Experiment> candidates, List<String> knownReasons) {
+    private List<String> listReasons(FindingProfile known) {
+        return known.symptoms().listCountingRuns().stream()
+                .map(run -> restoreReason(run.reason()))
+                .toList();
+    }
+
+    /** The releases before 0.7.0 masked each word of a mesh's reason that equals an attribute of the request. */
+    private String restoreReason(String knownReason) {
+        List<String> reasons = symptoms.streamRuns().map(Run::reason).distinct().toList();
+        if (!profiles.getFacts().isEmulated()
+                || reasons.stream().anyMatch(reason -> SymptomText.hasSameTemplate(knownReason, reason))) {
+            return knownReason;
+        }
+        return reasons.stream()
+                .flatMap(reason -> SymptomText.restoreWords(knownReason, reason).stream())
+                .findFirst()
+                .orElse(knownReason);
+    }
+
+    /** An experiment that did not show the finding in the campaign of {@code known} must have the counts of some known run. */
+    private Decision compareNewFailures(FindingProfile known) {
+        List<String> knownReasons = listReasons(known);
+        return knownReasons.isEmpty() || !known.id().equals(finding.id())
+                ? Decision.COVERED
+                : compareUnpinnedRuns(profiles.getCountingRuns().listNewFailures(finding, known), knownReasons);
+    }
+
+    /** Each of {@code experiments} must have the counts of one of {@code knownReasons}. */
+    Decision compareUnpinnedRuns(List<Experiment> experiments, List<String> knownReasons) {
+        runs.collectAnswers(isEveryRunCompared ? experiments : List.of());
+        return experiments.stream()
+                .map(experiment -> isEveryRunCompared && !runs.hasAnswer(experiment)
+                        ? SetComparer.createMissingAnswer(experiment)
+                        : compareRuns(List.of(experiment), knownReasons))
+                .reduce(Decision.COVERED, Decision::combineWith);
+    }
+
+    /**
+     * If several {@code candidates} may be {@code run}, one with a count that no known run has is unproven. A rerun counts only if the
+     * candidates are requests that the mesh did not tell apart, since it may otherwise be an experiment that the pinned campaign never ran.
+     */
+    private Decision compareCandidates(FindingProfile known, Run run, List<Experiment> candidates) {
+        if (candidates.size() < 2 || finding.runsOnRealServices()) {
+            return Decision.COVERED;
+        }
+        boolean areRerunsCompared =
+                run.experiment() != null && profiles.getFacts().isEmulated();
+        List<String> knownReasons = listReasons(known);
+        return candidates.stream()
+                .filter(candidate -> hasSameSample(known) || known.listSeeds().contains(candidate.seed()))
+                .filter(candidate -> areRerunsCompared
+                        || profiles.getCountingRuns().findReason(candidate).isPresent())
+                .flatMap(candidate -> runs.listReasons(candidate).stream())
+                .flatMap(reason -> findOtherCount(knownReasons, reason).stream())
+                .findFirst()
+                .map(clause -> Decision.ofMissingProof(clause + ", in an experiment that may be the pinned one"))
+                .orElse(Decision.COVERED);
+    }
+
+    private boolean hasSameSample(FindingProfile known) {
+        return known.sampleDigest().equals(profiles.createProfile(finding).sampleDigest());
+    }
+
+    /**
+     * Compares the runs of {@code exceeded} whose seed and request this campaign has sampled, and none of {@code covering} has. Those
+     * profiles excuse only the counts that they have.
+     */
+    Decision compareOverriddenRuns(FindingProfile exceeded, List<FindingProfile> covering) {
+        List<String> coveredReasons =
+                covering.stream().flatMap(known -> listReasons(known).stream()).toList();
+        Decision decision = Decision.COVERED;
+        for (Run run : exceeded.symptoms().listCountingRuns()) {
+            List<Integer> indexes = profiles.getRequestKeys().findIndexes(run.getRequestKey());
+            List<Experiment> experiments = listExperiments(exceeded, run).stream()
+                    .filter(experiment -> !indexes.isEmpty()
+                            && isInScope(experiment)
+                            && profiles.getOptions().seeds().contains(experiment.seed())
+                            && covering.stream()
+                                    .noneMatch(known -> hasSampled(known, experiment.seed(), indexes.get(0))))
+                    .toList();
+            List<String> ownReasons = finding.runsOnRealServices() ? listReasons(exceeded) : List.of(run.reason());
+            decision = decision.combineWith(compareRuns(
+                    experiments,
+                    Stream.concat(ownReasons.stream(), coveredReasons.stream()).toList()));
+        }
+        return decision;
+    }
+
+    private boolean hasSampled(FindingProfile known, long seed, int requestIndex) {
+        return hasSameSample(known)
+                || (known.listSeeds().contains(seed)
+                        && known.listRequestKeys().stream()
+                                .anyMatch(key -> profiles.getRequestKeys()
+                                        .findIndexes(key)
+                                        .contains(requestIndex)));
+    }
+
+    /** One of {@code candidates} is the known run, so they exceed it only if none has the counts of one of {@code storedReasons}. */
+    Decision compareRuns(List<Experiment> candidates, List<String> storedReasons) {
+        List<String> knownReasons =
+                storedReasons.stream().distinct().map(this::restoreReason).toList();
         Optional<String> excess = Optional.empty();
         for (Experiment candidate : candidates) {
             Optional<String> reason = runs.listReasons(candidate).stream()

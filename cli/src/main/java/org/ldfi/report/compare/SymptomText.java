@@ -1,7 +1,9 @@
 package org.ldfi.report.compare;
 
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -27,6 +29,7 @@ final class SymptomText {
                     + "|ms|elapsed|took|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|mon|tue|wed|thu|fri|sat|sun)\\W{1,4})$");
     private static final Pattern TIME_UNIT =
             Pattern.compile("(?i) ?(?:[nuµm]?s|(?:milli|micro)?sec(?:ond)?s?|min(?:ute)?s?)\\b");
+    private static final Pattern MASK_OR_NUMBER = Pattern.compile("(?<!\\w)_(?!\\w)|\\d+");
     private static final int MAX_PREFIX_LENGTH = 16;
 
     private SymptomText() {}
@@ -74,6 +77,30 @@ final class SymptomText {
     /** Returns whether two masked texts have one template, and equal numbers wherever {@code known} has one. */
     static boolean matchesCounts(String known, String text) {
         return hasSameTemplate(known, text) && maskDifferences(known, text).equals(known);
+    }
+
+    /** Returns {@code known} with each mask replaced by the words that {@code text} has there, if they otherwise differ only in numbers. */
+    static Optional<String> restoreWords(String known, String text) {
+        StringBuilder expression = new StringBuilder();
+        int end = 0;
+        for (MatchResult token : MASK_OR_NUMBER.matcher(known).results().toList()) {
+            expression
+                    .append(Pattern.quote(known.substring(end, token.start())))
+                    .append(token.group().equals(MASK) ? "(_|[A-Za-z][\\w. -]*?)" : "(\\d+)");
+            end = token.end();
+        }
+        Matcher match = Pattern.compile(expression + Pattern.quote(known.substring(end)))
+                .matcher(text);
+        if (!match.matches()) {
+            return Optional.empty();
+        }
+        Iterator<String> groups = IntStream.rangeClosed(1, match.groupCount())
+                .mapToObj(match::group)
+                .iterator();
+        return Optional.of(MASK_OR_NUMBER.matcher(known).replaceAll(token -> {
+            String words = groups.next();
+            return Matcher.quoteReplacement(token.group().equals(MASK) ? words : token.group());
+        }));
     }
 
     /** Masks each segment of {@code maskedText} in which {@code other}, which has the same template, differs. */

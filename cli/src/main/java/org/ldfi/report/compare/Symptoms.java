@@ -20,9 +20,14 @@ import org.ldfi.report.store.OptionalKey;
  * @param example the run of the finding's own fault set
  * @param runs runs of its smallest sets, if the reason has a count
  * @param calls null if {@code example} has no trace
+ * @param partialRequestKeys the keys of the profile's requests that have a failing experiment without a stored run
  */
 public record Symptoms(
-        Run example, List<Run> runs, @Nullable Calls calls, FaultedCalls faultedCalls) {
+        Run example,
+        List<Run> runs,
+        @Nullable Calls calls,
+        FaultedCalls faultedCalls,
+        @OptionalKey List<String> partialRequestKeys) {
     private static final Pattern SUCCESS = Pattern.compile("(?i)ok|[123]\\d\\d");
     /** A failed call whose result, unlike a 404 or a cache miss, no request's data explains. */
     private static final Pattern SERVER_ERROR =

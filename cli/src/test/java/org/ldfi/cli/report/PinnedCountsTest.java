@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.report.store.StoreJson;
@@ -156,10 +157,153 @@ class PinnedCountsTest {
         assertNight(nights.runMesh(TRIPLE_MESH, otherSample), ExitCode.INCOMPLETE, "possibly worse");
     }
 
+    @Test
+    void lockFileOfRelease060WithAMaskedWordIsCompared() throws IOException {
+        String sample = nights.createRequestsOption("{'country': 'AT'}");
+        nights.acceptFindings(nights.runMesh(MESH, sample).path());
+        revertLockFile();
+        Files.writeString(
+                LockFile.getPath(nights.getAcceptedFile()),
+                nights.readLockFile().replace("at most", "_ most"));
+
+        assertNight(nights.runMesh(MESH, sample), ExitCode.OK);
+        assertNight(nights.runMesh(TRIPLE_MESH, sample), ExitCode.FINDINGS, "charges is 3");
+    }
+
+    @Test
+    void lockFileOfRelease060DoesNotCoverAHigherCountOfOneOfTwoCallers() throws IOException {
+        String mesh = """
+                version: 2
+                entry: {call: orders.create, timeout_ms: 900}
+                expect: {counters: {charges: {max: 2}}}
+                scopes: {responses: {max_faults: 1, include: ['drop-response:*/bank.pay@*']}}
+                services:
+                  orders: {endpoints: {create: {steps: [{call: a.go, timeout_ms: 400}, %s{call: b.go, timeout_ms: 400}]}}}
+                  a: {endpoints: {go: {steps: [{call: bank.pay, attempts: 2, timeout_ms: 100}]}}}
+                  b: {endpoints: {go: {steps: [{call: bank.pay, attempts: 2, timeout_ms: 100}]}}}
+                  bank: {endpoints: {pay: {steps: [{increment: charges, name: charge}]}}}
+                """;
+        nights.acceptFindings(nights.runMesh(mesh.formatted("")).path());
+        revertLockFile();
+
+        assertNight(nights.runMesh(mesh.formatted("")), ExitCode.OK);
+        assertNight(nights.runMesh(mesh.formatted(FEE_STEP + ", ")), ExitCode.INCOMPLETE, "charges is 4");
+    }
+
+    @Test
+    void lockFileOfRelease060IgnoresANewCallAboveTheCaller() throws IOException {
+        nights.acceptFindings(nights.runMesh(MESH).path());
+        revertLockFile();
+        String mesh = replaceOnce(MESH, "{call: orders.create,", "{call: edge.post,")
+                + "  edge: {endpoints: {post: {steps: [{call: orders.create, timeout_ms: 400}]}}}\n";
+
+        assertNight(nights.runMesh(mesh), ExitCode.OK);
+    }
+
+    @Test
+    void requestThatPassedInThePinnedNightNeedsAPinnedCount() {
+        String program = replaceOnce(PROGRAM, "== \"ok\":", "== \"ok\" or context.message['item'] == '%s':");
+        Object[] options = {nights.createRequestsOption(FILM, EPISODE), "--max-faults=1"};
+        nights.acceptFindings(
+                nights.runProgram(program.formatted("episode", 2), options).path());
+
+        assertNight(nights.runProgram(program.formatted("episode", 2), options), ExitCode.OK);
+        assertNight(nights.runProgram(PROGRAM.formatted(2).replace("else 5", "else 2"), options), ExitCode.OK);
+        assertNight(nights.runProgram(PROGRAM.formatted(2), options), ExitCode.FINDINGS, "charged 5 times");
+    }
+
+    @Test
+    void requestOfAMeshThatPassedInThePinnedNightNeedsAPinnedCount() {
+        String sample = nights.createRequestsOption(FILM, EPISODE);
+        nights.acceptFindings(nights.runMesh(
+                        replaceOnce(MESH, "name: charge}", "name: charge, when: {attribute: item, in: [film]}}"),
+                        sample)
+                .path());
+
+        assertNight(nights.runMesh(MESH, sample), ExitCode.OK);
+        assertNight(nights.runMesh(addFee("item", "episode"), sample), ExitCode.FINDINGS, "charges is 3");
+    }
+
+    @Test
+    void newConditionOnACredentialHidesNoCount() {
+        String sample = nights.createRequestsOption("{'session': 'guest'}");
+        nights.acceptFindings(nights.runMesh(MESH, sample).path());
+
+        assertNight(nights.runMesh(addFee("session", "guest"), sample), ExitCode.FINDINGS, "charges is 3");
+    }
+
+    @Test
+    void otherCredentialLeavesAnUnchangedMeshAccepted() {
+        String mesh = addFee("session", "guest");
+        nights.acceptFindings(nights.runMesh(mesh, nights.createRequestsOption("{'session': 'member'}"))
+                .path());
+
+        assertNight(nights.runMesh(mesh, nights.createRequestsOption("{'session': 'guest'}")), ExitCode.OK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"film", "episode"})
+    void acceptanceFromAnotherSampleHidesNoCount(String item) {
+        nights.acceptFindings(
+                nights.runMesh(MESH, nights.createRequestsOption(FILM)).path());
+        nights.acceptFindings(
+                nights.runMesh(MESH, nights.createRequestsOption(EPISODE)).path());
+        String sample = nights.createRequestsOption(item.equals("film") ? FILM : EPISODE);
+
+        Run worse = nights.runMesh(addFee("item", item), sample);
+
+        assertNight(worse, ExitCode.FINDINGS, "charges is 3");
+        nights.acceptFindings(worse.path());
+        assertNight(nights.runMesh(addFee("item", item), sample), ExitCode.OK);
+    }
+
+    @Test
+    void namedStepWithAnotherCalleeIsWorse() {
+        String mesh = replaceOnce(MESH, "{call: bank.pay,", "{name: pay, call: bank.pay,")
+                .replace("*/bank.pay@", "*/pay@");
+        nights.acceptFindings(nights.runMesh(mesh).path());
+
+        assertNight(nights.runMesh(mesh.replace("bank", "wallet")), ExitCode.FINDINGS, "orders.create -> wallet.pay");
+    }
+
+    @Test
+    @ExpectedFailure
+    void acceptedFailureAndAcceptedCounterDoNotCoverAHigherCountInThatFailure() {
+        String mesh = """
+                version: 2
+                entry: {call: orders.create, timeout_ms: 500}
+                expect: {counters: {charges: {max: 1}}}
+                scopes: {responses: {max_faults: 1, include: ['drop-response:*/bank.pay@*', 'drop-request:*/stock.reserve@*']}}
+                services:
+                  orders:
+                    endpoints:
+                      create:
+                        steps:
+                          - {call: billing.sweep, deadline_ms: 0, map: {timeout: ok}}
+                          - {call: bank.pay, attempts: 2, timeout_ms: 100}
+                          - {call: stock.reserve, timeout_ms: 50}
+                          - {increment: done}
+                  bank: {endpoints: {pay: {steps: [{increment: charges}]}}}
+                  stock: {endpoints: {reserve: {}}}
+                  billing: {endpoints: {sweep: {latency_ms: 300, steps: [%s]}}}
+                """;
+        String fees =
+                "{when: {counter: done, below: 1}, parallel: [{increment: charges, name: a}, {increment: charges, name: b}]}";
+        nights.acceptFindings(nights.runMesh(mesh.formatted("")).path());
+
+        assertNight(nights.runMesh(mesh.formatted(fees)), ExitCode.FINDINGS, "charges is 3");
+    }
+
+    private static String addFee(String attribute, String value) {
+        return MESH + "          - {when: {attribute: " + attribute + ", in: [" + value + "]}, parallel: [" + FEE_STEP
+                + "]}\n";
+    }
+
     /** Removes the keys that release 0.7.0 has added. */
     private void revertLockFile() throws IOException {
         JsonNode lock = StoreJson.MAPPER.readTree(nights.readLockFile());
-        for (String key : "counter_finding_ids experiment part seeds request_keys links started_at".split(" ")) {
+        for (String key : "counter_finding_ids experiment part seeds request_keys partial_request_keys links started_at"
+                .split(" ")) {
             lock.findParents(key).forEach(parent -> ((ObjectNode) parent).remove(key));
         }
         Files.writeString(LockFile.getPath(nights.getAcceptedFile()), lock.toString());
