@@ -33,6 +33,7 @@ final class AcceptanceTable {
     private final Map<String, Acceptance> ambiguousAcceptancesByFindingId = new HashMap<>();
 
     private final Map<String, Acceptance> acceptancesById = new LinkedHashMap<>();
+    private final Map<String, FindingRecord> counterFindingsById = new HashMap<>();
     private final Map<String, Pin> pinsById;
     private final Set<String> usedIds = new HashSet<>();
     private final LocalDate today;
@@ -84,6 +85,7 @@ final class AcceptanceTable {
             } else if (hasTwoDefects(finding)) {
                 List<String> ownIds = List.of(finding.id(), ProblemGroups.computeOwnProblemId(finding));
                 Optional<FindingRecord> counterFinding = ProblemGroups.findCounterFinding(finding, findings);
+                counterFinding.ifPresent(counter -> counterFindingsById.put(finding.id(), counter));
                 ids.removeIf(id -> !ownIds.contains(id)
                         && !counterFinding.map(this::isAccepted).orElseGet(() -> isPinnedWithCounter(id, finding)));
             }
@@ -162,6 +164,11 @@ final class AcceptanceTable {
         return acceptancesByFindingId.getOrDefault(finding.id(), List.of()).stream()
                 .filter(acceptance -> !acceptance.isExpired(today))
                 .toList();
+    }
+
+    /** Returns the finding of the counter that {@code finding} also exceeds. */
+    Optional<FindingRecord> findCounterFinding(FindingRecord finding) {
+        return Optional.ofNullable(counterFindingsById.get(finding.id()));
     }
 
     boolean isAccepted(FindingRecord finding) {

@@ -141,12 +141,20 @@ public final class PinnedAcceptances {
             }
         }
         if (!coveringEntries.isEmpty()) {
-            Decision decision = judge.comparePins(finding, own, renamed, isFailing);
+            Decision decision = judge.comparePins(finding, own, renamed, isFailing)
+                    .combineWith(judge.compareCounterPins(finding, own, listCounterProfiles(table, finding)));
             if (!entries.isEmpty() || decision.isCovered()) {
                 return new Selection(coveringEntries.get(0), decision);
             }
         }
         return new Selection(table.findAcceptance(finding), null);
+    }
+
+    private List<FindingProfile> listCounterProfiles(AcceptanceTable table, FindingRecord finding) {
+        return table.findCounterFinding(finding).stream()
+                .flatMap(counter -> table.listValidAcceptances(counter).stream()
+                        .flatMap(entry -> selectOwnProfiles(entry, counter).stream()))
+                .toList();
     }
 
     private List<FindingProfile> selectOwnProfiles(Acceptance entry, FindingRecord finding) {

@@ -108,6 +108,23 @@ public final class FindingJudge {
         return decision;
     }
 
+    /**
+     * If only profiles of the request's failure stand for {@code finding}, which also exceeds a counter, they have no count. With their
+     * sample, it must then have the counts of {@code counterProfiles}.
+     */
+    public Decision compareCounterPins(
+            FindingRecord finding, List<FindingProfile> ownProfiles, List<FindingProfile> counterProfiles) {
+        if (counterProfiles.isEmpty()
+                || ownProfiles.stream().anyMatch(known -> known.id().equals(finding.id()))) {
+            return Decision.COVERED;
+        }
+        SymptomComparer comparer = new SymptomComparer(finding, profiles, runs, true);
+        PartKey part = profiles.getFacts().part();
+        return selectFlow(ownProfiles, part).stream().anyMatch(comparer::hasSameSample)
+                ? comparer.compareClauses(selectFlow(counterProfiles, part))
+                : Decision.COVERED;
+    }
+
     private static List<FindingProfile> selectFlow(List<FindingProfile> candidates, PartKey part) {
         return candidates.stream().filter(known -> known.isOfFlow(part)).toList();
     }

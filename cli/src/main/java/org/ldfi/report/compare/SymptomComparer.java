@@ -152,7 +152,18 @@ final class SymptomComparer {
                 .orElse(Decision.COVERED);
     }
 
-    private boolean hasSameSample(FindingProfile known) {
+    /** A mesh's reason has one clause for each failed check. Compares each with the reasons of {@code knownProfiles}. */
+    Decision compareClauses(List<FindingProfile> knownProfiles) {
+        List<String> knownReasons = knownProfiles.stream()
+                .flatMap(known -> listReasons(known).stream())
+                .toList();
+        return toDecision(symptoms.streamRuns()
+                .flatMap(run -> Stream.of(run.reason().split(", and ")))
+                .flatMap(clause -> findOtherCount(knownReasons, clause).stream())
+                .findFirst());
+    }
+
+    boolean hasSameSample(FindingProfile known) {
         return known.sampleDigest().equals(profiles.createProfile(finding).sampleDigest());
     }
 

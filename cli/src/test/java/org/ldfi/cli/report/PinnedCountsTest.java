@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.report.store.StoreJson;
@@ -267,7 +266,6 @@ class PinnedCountsTest {
     }
 
     @Test
-    @ExpectedFailure
     void acceptedFailureAndAcceptedCounterDoNotCoverAHigherCountInThatFailure() {
         String mesh = """
                 version: 2
