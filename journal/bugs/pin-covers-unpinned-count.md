@@ -18,4 +18,4 @@ its workers, so an unchanged system could exit with 3. It would also have missed
 
 **What stays.** A lock file of 0.6.0 does not name the requests that passed, so the first row applies only after a new `ldfi accept`.
 
-**Tests:** `PinnedCountsTest`, one for each row.
+**Tests:** `PinnedCountsTest`, one for each row, and an expected failure for what stays.

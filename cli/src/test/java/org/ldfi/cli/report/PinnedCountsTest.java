@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.report.store.StoreJson;
@@ -221,6 +222,20 @@ class PinnedCountsTest {
 
         assertNight(nights.runMesh(MESH, sample), ExitCode.OK);
         assertNight(nights.runMesh(addFee("item", "episode"), sample), ExitCode.FINDINGS, "charges is 3");
+    }
+
+    /** That release did not store the requests that passed. */
+    @Test
+    @ExpectedFailure
+    void lockFileOfRelease060DoesNotCoverAHigherCountOfARequestThatPassed() throws IOException {
+        String sample = nights.createRequestsOption(FILM, EPISODE);
+        String mesh = replaceOnce(MESH, "name: charge}", "name: charge, when: {attribute: item, in: [film]}}");
+        nights.acceptFindings(nights.runMesh(mesh, sample).path());
+        revertLockFile();
+
+        Run night = nights.runMesh(addFee("item", "episode"), sample);
+
+        assertThat(night.invocation().exitCode()).isNotEqualTo(ExitCode.OK);
     }
 
     @Test
