@@ -209,10 +209,11 @@ def run_invocation(invocation: Invocation, request: str) -> tuple[Span, str | No
 
 def list_counters(spans: list[Json], promises: Promises | None) -> Json:
     """Returns the fields by which ldfi detects a misspelt counter. One that a handler tests needs no final check."""
-    asserted = set(promises.checked_state if promises else ())
+    asserted = {span["key"] for span in spans if span.get("final")}
     added = {span["key"] for span in spans if span["kind"] == "counter_add"}
     tested = {span["key"] for span in spans if span["kind"] == "counter_test"}
-    return {"asserted_counters": sorted(asserted), "incremented_counters": sorted(added - (tested - asserted))}
+    unchecked = tested - asserted - set(promises.checked_state if promises else ())
+    return {"asserted_counters": sorted(asserted), "incremented_counters": sorted(added - unchecked)}
 
 
 def serve_handlers(
@@ -245,7 +246,8 @@ def serve_handlers(
     for line in sys.stdin:
         message = json.loads(line)
         if "sessions" in message:
-            answer = {"traces": [answer_invocation(invocation) for (invocation,) in message["sessions"]]}
+            traces = [answer_invocation(invocation) for (invocation,) in message["sessions"]]
+            answer = {"traces": traces} | list_counters([span for trace in traces for span in trace["spans"]], promises)
         else:
             answer = answer_invocation(message) | declarations
         write_answer({"id": message["id"], **build, **answer})

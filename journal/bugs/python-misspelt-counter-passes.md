@@ -10,3 +10,7 @@ Found by an independent model tester.
 open the gap beside any budget.
 
 **Test.** `TargetEvidenceTest.misspeltCounterOfTheFinalCheckLeavesNoVerdict`.
+
+**The first fix was incomplete.** It took the asserted counters from `checked_state`, so a check that declared `charges` and read `chargs` still passed. They are now the
+counters that the check reads. It also ignored probes, so a counter that only a probe increments opened the gap on a correct system. A probe's answer now lists its counters
+(`TargetEvidenceTest.counterThatOnlyAProbeIncrementsOpensNoGap`).

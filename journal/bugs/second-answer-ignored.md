@@ -17,3 +17,7 @@ campaign are the last of their process.
 
 **Cost.** One more log entry for each worker before the verdict, and a second for each stop of a process that ignores the end of its input. An answer that comes later than
 that, or on a worker that is killed first, is not seen.
+
+**The first fix was incomplete.** A stray line between the two answers made the target forget the first, so the second was discarded again. The last answer now outlives such a
+line (`TargetEvidenceTest.strayLineHidesNoSecondAnswer`). A second answer that is unread at Ctrl-C is still lost, and the resumed campaign passes:
+`known-issues/targets/resume-loses-second-answer`.

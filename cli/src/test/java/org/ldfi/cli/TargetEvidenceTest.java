@@ -6,12 +6,25 @@ import static org.ldfi.cli.CommandResult.runLdfi;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.Invocation;
+import org.ldfi.model.Probe;
+import org.ldfi.model.Request;
+import org.ldfi.model.Stub;
+import org.ldfi.model.Target;
+import org.ldfi.model.TargetException;
+import org.ldfi.targets.TargetFactory;
+import org.ldfi.targets.TargetSpec;
 
 /** No campaign on a target command passes on evidence that the target has contradicted, or on a promise that its user did not make. */
 @Timeout(240)
@@ -64,6 +77,20 @@ class TargetEvidenceTest {
     }
 
     @Test
+    void strayLineHidesNoSecondAnswer() throws IOException {
+        CommandResult result = runCampaign("""
+                for message in map(json.loads, sys.stdin):
+                    root = run_request(message["faults"])
+                    write_run(message, root)
+                    if "crash:bank.0" in message["faults"]:
+                        print("checking the ledger", flush=True)
+                        write_run(message, root.set_result("charged twice", 0))
+                """, "--workers", "1");
+
+        assertThat(joinLines(result.assertExitCode(ExitCode.INCOMPLETE))).contains("[second-answer]");
+    }
+
+    @Test
     void copyOfAnAnswerChangesNoVerdictAndIsNamed() throws IOException {
         CommandResult result = runCampaign("""
                 for message in map(json.loads, sys.stdin):
@@ -103,9 +130,14 @@ class TargetEvidenceTest {
 
     /** No run makes a refund, and the client tests its budget itself, so that assertion is no misspelling. */
     @ParameterizedTest
-    @CsvSource({"charges, charges, 1", "charges, chargs, 3", "budget, refunds, 0"})
-    void misspeltCounterOfTheFinalCheckLeavesNoVerdict(String addedKey, String checkedKey, int expectedExitCode)
-            throws IOException {
+    @CsvSource({
+        "charges, charges, charges, 1",
+        "charges, chargs, chargs, 3",
+        "charges, chargs, charges, 3",
+        "budget, refunds, refunds, 0"
+    })
+    void misspeltCounterOfTheFinalCheckLeavesNoVerdict(
+            String addedKey, String checkedKey, String declaredKey, int expectedExitCode) throws IOException {
         CommandResult result = runCampaign("""
                 from ldfi_plain import Promises, serve_handlers
 
@@ -117,17 +149,50 @@ class TargetEvidenceTest {
                     return "twice" if counts.has_at_least("%2$s", 2) else "pass"
 
                 handlers = {"client": run_client, "bank": lambda context: context.add_to_counter("add", "%1$s") or "ok"}
-                serve_handlers(handlers, promises=Promises(["budget", "%1$s"], check_counts, ["%2$s"]))
-                """.formatted(addedKey, checkedKey));
+                serve_handlers(handlers, promises=Promises(["budget", "%1$s"], check_counts, ["%3$s"]))
+                """.formatted(addedKey, checkedKey, declaredKey));
 
         result.assertExitCode(expectedExitCode);
         assertThat(joinLines(result).contains("[unused-counter: chargs]"))
                 .isEqualTo(expectedExitCode == ExitCode.INCOMPLETE);
     }
 
+    @Test
+    void counterThatOnlyAProbeIncrementsOpensNoGap() throws IOException, TargetException {
+        Path script = Files.writeString(directory.resolve("refund.py"), """
+                from ldfi_plain import Promises, serve_handlers
+
+                def run_client(context):
+                    is_paid = context.call_instance("pay", "bank.0", 50) == "ok"
+                    return context.add_to_counter("add", "views" if is_paid else "refunds") or "pass"
+
+                def check_counts(counts):
+                    return "twice" if counts.has_at_least("refunds", 2) else "pass"
+
+                serve_handlers({"client": run_client, "bank": lambda _: "ok"}, promises=Promises(["views", "refunds"], check_counts, ["refunds"]))
+                """);
+        StandaloneContext campaign = new StandaloneContext(List.of(Request.EMPTY));
+        try (TargetFactory factory = TargetSpec.Command.of(formatCommand(script), Duration.ofMinutes(2))
+                        .createFactory();
+                Target target = factory.openTarget()) {
+            factory.joinCampaign(campaign);
+            target.run(new Experiment(1, Request.EMPTY, FaultSet.EMPTY));
+            assertThat(campaign.listOpenGaps()).hasSize(1);
+
+            Invocation refused = Invocation.ofWholeRun(Request.EMPTY, FaultSet.EMPTY, Map.of("pay@1", Stub.REFUSAL));
+            target.runProbe(new Probe(1, List.of(new Probe.Session(refused, null))));
+
+            assertThat(campaign.listOpenGaps()).isEmpty();
+        }
+    }
+
+    private static String formatCommand(Path script) {
+        return "PYTHONPATH='%s' python3 -B '%s'".formatted(Examples.findFile("targets"), script);
+    }
+
     private CommandResult runCampaign(String mainProgram, String... options) throws IOException {
         Path script = Files.writeString(directory.resolve("shop.py"), SHOP + mainProgram);
-        String command = "PYTHONPATH='%s' python3 -B '%s'".formatted(Examples.findFile("targets"), script);
+        String command = formatCommand(script);
         return runLdfi(Stream.concat(
                         Stream.of(
                                 "run",

@@ -64,7 +64,7 @@ public final class ExternalTarget implements Target {
     });
     private @Nullable Connection connection;
 
-    /** The last answer of the current process. It is null before the first one, and while an answer is awaited. */
+    /** The last answer of the current process. It is null before the first one and while an answer is awaited, but not after a stray line. */
     private volatile @Nullable LastAnswer lastAnswer;
 
     /** Set once the input of the current process is closed. It completes when the rest of the output has been read. */
@@ -131,6 +131,7 @@ public final class ExternalTarget implements Target {
     public Optional<List<Evidence>> runProbe(Probe probe) throws TargetException {
         isFirstRunWithoutFaults = false;
         Answer answer = awaitAnswer(id -> ProbeWriter.encodeProbe(id, probe), null);
+        counterNames.addRun(answer.assertedCounters(), answer.incrementedCounters());
         List<Evidence> traces = new ArrayList<>();
         for (Evidence trace : answer.traces()) {
             // The last trace may be a control run, whose nondeterminism would be blamed on this machine.
@@ -223,10 +224,12 @@ public final class ExternalTarget implements Target {
                 if (previous != null) {
                     secondAnswers.checkAnswer(answer, previous);
                 }
+                lastAnswer = previous;
                 throw new TargetException("the target's answer has the id of another experiment");
             }
             return answer;
         } catch (MalformedAnswerException e) {
+            lastAnswer = previous;
             throw new TargetException("the target's answer is malformed: " + e.getMessage());
         } catch (IOException e) {
             throw describeExit(process);

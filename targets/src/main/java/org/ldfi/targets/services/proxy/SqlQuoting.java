@@ -9,9 +9,13 @@ import java.util.regex.Pattern;
  * backslash escapes, and a line comment starts with two hyphens. The end of a text may be cut off.
  */
 final class SqlQuoting {
+    /** A comment of PostgreSQL, with up to three levels of others in it. */
+    private static final String NESTED_COMMENT =
+            "/\\*(?:[^*/]++|\\*(?!/)|/(?!\\*)|".repeat(4) + "/\\*" + ")*+(?:\\*/|\\z)".repeat(4);
+
     /** A comment, a quoted name or an escape string; or else a standard string as group 1, or a dollar quote with its content as group 3. */
     private static final Pattern POSTGRES_TOKEN = Pattern.compile(
-            "/\\*.*?\\*/|--[^\n]*+|\"[^\"]*+\"|\\be'(?:[^'\\\\]++|\\\\.|'')*+'?"
+            NESTED_COMMENT + "|--[^\n]*+|\"[^\"]*+\"|\\be'(?:[^'\\\\]++|\\\\.|'')*+'?"
                     + "|'([^']*+)'?|(?<![\\w$])(\\$(?:[a-z_][\\w]*+)?\\$)(.*?)(?:(?-i:\\2)|\\z)",
             Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
 
@@ -31,7 +35,7 @@ final class SqlQuoting {
         return POSTGRES_TOKEN.matcher(text).replaceAll(token -> {
             String content = token.group(1) == null ? token.group(3) : token.group(1);
             return content == null
-                    ? "$0"
+                    ? removeDelimiters(token.group())
                     : quoteString(content.replace("\\", "\\\\").replace("'", "\\'"));
         });
     }
@@ -46,8 +50,19 @@ final class SqlQuoting {
         }
         // A quote may have a backslash already, so each gets one only after the escapes are skipped.
         return token.group(2) == null
-                ? "$0"
+                ? removeDelimiters(token.group())
                 : quoteString(token.group(2).replaceAll("(?s)\\G((?:[^'\\\\]++|\\\\.)*+)'", "$1\\\\'"));
+    }
+
+    /** Returns the replacement of {@code token}, without what a reader would take for the start of a string or the end of a comment. */
+    private static String removeDelimiters(String token) {
+        String text = token;
+        if (token.startsWith("\"") || token.startsWith("`")) {
+            text = token.replaceAll("'|--|/\\*", "_");
+        } else if (token.startsWith("/*")) {
+            text = token.replaceAll("(?s)\\*/(?=.)", "  ");
+        }
+        return Matcher.quoteReplacement(text);
     }
 
     private static String quoteString(String escapedContent) {

@@ -31,6 +31,9 @@ class StatementsTest {
             mysql    | SELECT a FROM t WHERE b = "ann"                         | SELECT a FROM t WHERE b = ?
             mysql    | SELECT a FROM "t" WHERE b = sha2("a'n\\'n", 256) OR 'bob' | SELECT a FROM "t" WHERE b = sha2(?, ?) OR ?
             mysql    | SELECT a FROM t # the user's row~WHERE b = 'ann'        | SELECT a FROM t WHERE b = ?
+            mysql    | SELECT a AS `b's` FROM t WHERE c = 'ann'                | SELECT a AS `b_s` FROM t WHERE c = ?
+            postgres | SELECT a AS "b's--" FROM t WHERE c = 'ann'              | SELECT a AS "b_s_" FROM t WHERE c = ?
+            postgres | SELECT a /* b /* c */ d's */ FROM t WHERE e = 'ann'     | SELECT a FROM t WHERE e = ?
             postgres | SELECT a FROM t WHERE c = $$bob$$                       | SELECT a FROM t WHERE c = ?
             postgres | SELECT "a" FROM t WHERE b = $KEY$a'nn$KEY$ OR c = 'bob' | SELECT "a" FROM t WHERE b = ? OR c = ?
             postgres | SELECT a #> 'ann\\' FROM t WHERE b = 'bob' OR c = $1     | SELECT a #> ? FROM t WHERE b = ? OR c = ?
