@@ -206,8 +206,8 @@ final class ClassRewriter {
             method.instructions.set(call, callHook(ClockHooks.class, hookName, descriptor));
             hasChanged = true;
         } else if (signature.equals("java/util/Date.<init>()V")) {
-            insertBefore(call, callHook(ClockHooks.class, "getCurrentTimeMs", "()J"));
-            call.desc = "(J)V";
+            insertBefore(call, new InsnNode(Opcodes.DUP));
+            insertAfter(call, callHook(ClockHooks.class, "adjustDate", "(Ljava/util/Date;)V"));
         } else if (signature.startsWith("java/util/Calendar.getInstance(")) {
             insertAfter(
                     call,
@@ -219,15 +219,29 @@ final class ClassRewriter {
         } else if (scope != Scope.RESILIENCE4J
                 && call.name.equals("now")
                 && NOW_METHOD.matcher(signature).matches()) {
-            String parameters = call.desc.substring(0, call.desc.indexOf(')') + 1);
-            insertBefore(call, callHook(ClockHooks.class, "resolveClock", parameters + CLOCK));
-            call.desc = "(" + CLOCK + ")L" + call.owner + ";";
+            rewriteNowCall(call);
         } else if (ThreadHooks.needsCheck(call.owner, call.name, call.desc)) {
             List<AbstractInsnNode> code = copyOperands(operands, call.owner + "." + call.name);
             code.add(callHook(ThreadHooks.class, "checkCall", "([" + OBJECT + STRING + ")V"));
             code.addAll(restoreOperands(operands));
             insertBefore(call, code.toArray(AbstractInsnNode[]::new));
+            insertAfter(call, callHook(ThreadHooks.class, "checkReturn", "()V"));
         }
+    }
+
+    /** The call keeps its overload, since a test outside a simulation may have stubbed it. */
+    private void rewriteNowCall(MethodInsnNode call) {
+        if (call.desc.startsWith("(" + CLOCK)) {
+            insertBefore(call, callHook(ClockHooks.class, "resolveClock", "(" + CLOCK + ")" + CLOCK));
+            return;
+        }
+        insertBefore(call, new InsnNode(call.desc.startsWith("()") ? Opcodes.ACONST_NULL : Opcodes.DUP));
+        insertAfter(
+                call,
+                new LdcInsnNode(Type.getObjectType(call.owner)),
+                callHook(
+                        ClockHooks.class, "resolveNow", "(Ljava/time/ZoneId;" + OBJECT + "Ljava/lang/Class;)" + OBJECT),
+                new TypeInsnNode(Opcodes.CHECKCAST, call.owner));
     }
 
     /** The JVM generates the class of a method reference, and shows it to no transformer. */
@@ -251,14 +265,21 @@ final class ClassRewriter {
             hasChanged = true;
         } else if (target.getDesc().startsWith("()")
                 && NOW_METHOD.matcher(signature).matches()) {
-            insertBefore(lambda, callHook(ClockHooks.class, "resolveClock", "()" + CLOCK));
-            lambda.desc = "(" + CLOCK + lambda.desc.substring(1);
-            lambda.bsmArgs[1] = new Handle(
+            Object[] arguments = lambda.bsmArgs.clone();
+            arguments[1] = new Handle(
                     Opcodes.H_INVOKESTATIC,
                     target.getOwner(),
                     "now",
                     "(" + CLOCK + target.getDesc().substring(1),
                     false);
+            insertAfter(
+                    lambda,
+                    callHook(ClockHooks.class, "findVirtualClock", "()" + CLOCK),
+                    new InvokeDynamicInsnNode(
+                            lambda.name, "(" + CLOCK + lambda.desc.substring(1), lambda.bsm, arguments),
+                    callHook(ClockHooks.class, "selectReference", "(" + OBJECT + OBJECT + ")" + OBJECT),
+                    new TypeInsnNode(
+                            Opcodes.CHECKCAST, Type.getReturnType(lambda.desc).getInternalName()));
         } else if (ThreadHooks.needsCheck(target.getOwner(), target.getName(), target.getDesc())) {
             List<AbstractInsnNode> code = copyOperands(lambda.desc, target.getOwner() + "." + target.getName());
             code.addAll(restoreOperands(lambda.desc));

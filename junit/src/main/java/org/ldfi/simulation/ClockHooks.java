@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneId;
 import java.util.Calendar;
+import java.util.Date;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -49,12 +50,32 @@ public final class ClockHooks {
         return isReplaced(source) ? getInstant() : source.instant();
     }
 
-    public static Clock resolveClock() {
-        return resolveClock(ZoneId.systemDefault());
+    /** Returns null outside a simulation. */
+    public static @Nullable Clock findVirtualClock() {
+        return VirtualClock.CURRENT.get() == null ? null : resolveClock(Clock.systemDefaultZone());
     }
 
-    public static Clock resolveClock(ZoneId zone) {
-        return resolveClock(Clock.system(zone));
+    /** Both arguments are references to {@code now}. {@code virtualReference} has captured {@link #findVirtualClock}. */
+    public static Object selectReference(Object originalReference, Object virtualReference) {
+        return VirtualClock.CURRENT.get() == null ? originalReference : virtualReference;
+    }
+
+    /** {@code realValue} is the result of {@code type}'s {@code now} in {@code zone}, which is null for the default zone. */
+    public static Object resolveNow(@Nullable ZoneId zone, Object realValue, Class<?> type)
+            throws ReflectiveOperationException {
+        if (VirtualClock.CURRENT.get() == null) {
+            return realValue;
+        }
+        Clock clock = zone == null ? Clock.systemDefaultZone() : Clock.system(zone);
+        return type.getMethod("now", Clock.class).invoke(null, resolveClock(clock));
+    }
+
+    /** {@code date} has just been created with the real time. */
+    @SuppressWarnings("JavaUtilDate")
+    public static void adjustDate(Date date) {
+        if (VirtualClock.CURRENT.get() != null) {
+            date.setTime(getCurrentTimeMs());
+        }
     }
 
     public static Clock resolveClock(Clock clock) {

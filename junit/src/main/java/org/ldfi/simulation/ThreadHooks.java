@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Timer;
 import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +56,7 @@ public final class ThreadHooks {
         SimulationRun run = context.getRun();
         if (TIMED_WAIT_NAME.matcher(methodName).matches()) {
             run.checkTimedWait();
-            if (operands.length == 0
-                    || !(operands[0] instanceof BranchFuture || operands[0] instanceof SimulatedSemaphore)) {
+            if (operands.length == 0 || mayBlock(operands[0])) {
                 run.timedWait = new TimedWait(methodName, getWaitCount());
             }
         } else if (usesOtherThread(operands, methodName) && !isInitializingClass()) {
@@ -65,6 +65,21 @@ public final class ThreadHooks {
                             + ", and a simulation cannot see work on another thread; use runParallel, runWithDeadline or startBranch"
                             + " of CallContext, or give that code an executor that runs its tasks at once, such as Runnable::run");
         }
+    }
+
+    /** Follows each checked call that returns, so that a later wait, such as for a logger's lock, is not attributed to it. */
+    public static void checkReturn() {
+        CallContext context = SimulationRun.CURRENT_CONTEXT.get();
+        if (context != null) {
+            context.getRun().checkTimedWait();
+        }
+    }
+
+    /** A completed future that throws its failure does not reach {@link #checkReturn}. */
+    private static boolean mayBlock(@Nullable Object receiver) {
+        return !(receiver instanceof BranchFuture
+                || receiver instanceof SimulatedSemaphore
+                || (receiver instanceof Future<?> future && future.isDone()));
     }
 
     /** Returns {@code function}, a method reference that has captured {@code operands}, with {@link #checkCall} before each call. */
@@ -82,7 +97,9 @@ public final class ThreadHooks {
                         Stream<Object> passed = arguments == null ? Stream.empty() : Stream.of(arguments);
                         checkCall(Stream.concat(Stream.of(operands), passed).toArray(), methodName);
                     }
-                    return Fields.invokeMethod(function, method, arguments);
+                    Object result = Fields.invokeMethod(function, method, arguments);
+                    checkReturn();
+                    return result;
                 });
     }
 

@@ -9,8 +9,11 @@ import static org.ldfi.simulation.Resilience4jTest.runService;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.Date;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
@@ -33,6 +37,7 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
 import org.ldfi.simulation.Resilience4jTest.Run;
+import org.mockito.MockedStatic;
 import org.mockito.Mockito;
 
 /** Clocks, threads, state and errors that a handler reaches without its {@link CallContext}. */
@@ -72,6 +77,7 @@ class EscapesTest {
                 () -> Instant.now().toEpochMilli(),
                 () -> new Date().getTime(),
                 () -> Calendar.getInstance().getTimeInMillis(),
+                () -> OffsetDateTime.now(ZoneOffset.UTC).toInstant().toEpochMilli(),
                 () -> Clock.offset(Clock.systemUTC(), Duration.ofDays(1)).millis(),
                 () -> Stream.<OffsetDateTime>generate(OffsetDateTime::now)
                         .findFirst()
@@ -106,6 +112,47 @@ class EscapesTest {
         Thread.sleep(2);
 
         assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(2_000_000);
+    }
+
+    @Test
+    void mocksOfTheTimeSeeTheOriginalOverloadsOutsideASimulation() {
+        runService(() -> context -> "ok");
+        LocalDate date = LocalDate.of(2020, 1, 2);
+        LocalDate zonedDate = date.plusDays(1);
+        try (MockedStatic<LocalDate> dates = Mockito.mockStatic(LocalDate.class)) {
+            dates.when(LocalDate::now).thenReturn(date);
+            dates.when(() -> LocalDate.now(Mockito.any(ZoneId.class))).thenReturn(zonedDate);
+
+            assertThat(LocalDate.now(ZoneOffset.UTC)).isSameAs(zonedDate);
+            assertThat(LocalDate.now(ZoneId.systemDefault())).isSameAs(zonedDate);
+            assertThat(Stream.<LocalDate>generate(LocalDate::now).findFirst()).containsSame(date);
+        }
+    }
+
+    @Test
+    void laterWaitOfALoggerIsNotAttributedToATimedCall() {
+        for (CompletableFuture<String> future : List.of(
+                CompletableFuture.completedFuture("ok"),
+                CompletableFuture.<String>failedFuture(new IllegalStateException()))) {
+            assertThat(runService(() -> context -> {
+                                boolean hasPermit = new Semaphore(1).tryAcquire(1, TimeUnit.HOURS);
+                                parkWithoutHook();
+                                try {
+                                    return future.get(1, TimeUnit.HOURS);
+                                } catch (ExecutionException e) {
+                                    return hasPermit ? "ok" : "error";
+                                } finally {
+                                    parkWithoutHook();
+                                }
+                            })
+                            .response())
+                    .isEqualTo("ok");
+        }
+    }
+
+    /** Parks as a logger's contended lock does, in code that is not instrumented. */
+    private static void parkWithoutHook() throws ReflectiveOperationException {
+        LockSupport.class.getMethod("parkNanos", long.class).invoke(null, 1000L);
     }
 
     @Test
