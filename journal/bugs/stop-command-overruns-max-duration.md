@@ -8,3 +8,6 @@
 - **Rejected.** Killing the command would leave the services running. Reserving its whole timeout would take 120 s from every budget.
 - **Tests.** `TimeLimitTest.slowStopCommandEnds`, `.blockedWriteOfTheResultEnds`, and `RunDeadlineTest` for the times. On the real clock, a test of the read failed in a pause of the JVM.
 - **Open.** A write to a hung disk is still awaited: it looks like a slow sync, and abandoning that would lose the verdict.
+
+**The fix leaked services.** ldfi deleted the scratch directory under the abandoned command, which then could not read a container's id. After a kill, the watchdog did the same
+within a second. The deletion now waits for the command's marker file. `TimeLimitTest.slowStopCommandEnds` checks the directory.

@@ -77,8 +77,8 @@ class TimeLimitTest {
         Path file = Files.writeString(
                 Files.createDirectory(root.resolve("system")).resolve("services.yaml"), """
                 version: 1
-                start: 'true'
-                stop: while test -e %s; do sleep 0.1; done
+                start: echo $LDFI_SCRATCH_DIRECTORY/container-id > %1$s/id-path; touch $LDFI_SCRATCH_DIRECTORY/container-id
+                stop: while test -e %1$s && test -e %1$s/id-path; do sleep 0.1; done
                 start_timeout_ms: 600000
                 stateless: true
                 request: {service: front, path: /}
@@ -89,6 +89,11 @@ class TimeLimitTest {
         Run run = new Campaigns(root).run("out", "--services", file, "--max-duration=5s");
 
         assertThat(run.invocation().assertExitCode(ExitCode.INCOMPLETE).out()).contains("INCOMPLETE (max-duration)");
+        // On a slow machine the duration ends before the start command.
+        Path idPathFile = root.resolve("id-path");
+        if (Files.exists(idPathFile)) {
+            assertThat(Path.of(Files.readString(idPathFile).strip())).exists();
+        }
     }
 
     /** With one copy, the window of the baseline precedes the campaign. */

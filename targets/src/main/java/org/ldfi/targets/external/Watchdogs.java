@@ -6,10 +6,17 @@ import java.util.stream.Stream;
 
 /** Starts the shells that act for this JVM once it has been killed or paused. */
 public final class Watchdogs {
+    /** While a link of this name in the directory of {@link #deleteAfterKill} resolves, the deletion waits, for at most 10 minutes. */
+    public static final String IN_USE_LINK_NAME = "in-use";
+
     /** The delay lets the watchdogs of the {@linkplain ProcessTree trees} kill the processes that write to the directory. */
     private static final String DELETION_SCRIPT = """
             trap '' INT TERM HUP
-            read -r line || { sleep 1; rm -rf -- "$0"; }
+            read -r line && exit
+            sleep 1
+            wait_count=0
+            while [ -e "$0/$1" ] && [ $((wait_count += 1)) -le 600 ]; do sleep 1; done
+            rm -rf -- "$0"
             """;
 
     /** The delay lets the watchdogs of the trees kill a command that is starting services. */
@@ -45,7 +52,7 @@ public final class Watchdogs {
 
     /** Returns a watchdog that deletes {@code directory} if this JVM ends before {@link #stopWatchdog}. */
     public static Process deleteAfterKill(Path directory) throws IOException {
-        return ProcessTree.startWatchdog(DELETION_SCRIPT, directory.toString());
+        return ProcessTree.startWatchdog(DELETION_SCRIPT, directory.toString(), IN_USE_LINK_NAME);
     }
 
     /**

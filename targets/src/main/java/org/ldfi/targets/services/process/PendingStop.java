@@ -45,6 +45,13 @@ final class PendingStop implements AutoCloseable {
         }
     }
 
+    /** Makes the {@linkplain Watchdogs#deleteAfterKill deletion} of {@code directory} wait for the command, which may read it. */
+    void deferDeletion(Path directory) throws IOException {
+        Path link = directory.resolve(Watchdogs.IN_USE_LINK_NAME);
+        Files.deleteIfExists(link);
+        Files.createSymbolicLink(link, markerFile);
+    }
+
     private static Path resolvePrefix(ServicesFile file) {
         return Path.of(MachineLock.resolveLockFile(file, "stop").toAbsolutePath() + ".");
     }

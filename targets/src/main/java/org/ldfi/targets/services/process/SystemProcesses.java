@@ -272,8 +272,10 @@ final class SystemProcesses implements ServiceProcesses {
             stopProcesses(List.copyOf(processesByLabel.keySet()));
             Optional.ofNullable(overlay).ifPresent(Overlay::close);
             overlay = null;
-            SyncedFiles.deleteTree(scratchDirectory);
-            Files.createDirectory(scratchDirectory);
+            if (!hasAbandonedStop) {
+                SyncedFiles.deleteTree(scratchDirectory);
+                Files.createDirectory(scratchDirectory);
+            }
         }
     }
 
@@ -445,6 +447,7 @@ final class SystemProcesses implements ServiceProcesses {
         ShellCommand stopCommand = file.commands().stop();
         if (pendingStop == null && stopCommand != null && !isClosed) {
             pendingStop = new PendingStop(file, createPlainBuilder(stopCommand, Map.of()));
+            pendingStop.deferDeletion(directory);
         }
         if (command != null && !isClosed) {
             processesByLabel.put(
@@ -485,12 +488,15 @@ final class SystemProcesses implements ServiceProcesses {
         } catch (InterruptedException e) {
             wasInterrupted = true;
         }
-        try {
-            SyncedFiles.deleteTree(directory);
-        } catch (IOException | UncheckedIOException e) {
-            LOGGER.warn("cannot delete {}: {}", directory, e.toString());
+        // An abandoned stop command may read the scratch directory, so the watchdog deletes it afterwards.
+        if (!hasAbandonedStop) {
+            try {
+                SyncedFiles.deleteTree(directory);
+            } catch (IOException | UncheckedIOException e) {
+                LOGGER.warn("cannot delete {}: {}", directory, e.toString());
+            }
+            Watchdogs.stopWatchdog(deletionWatchdog);
         }
-        Watchdogs.stopWatchdog(deletionWatchdog);
         if (wasInterrupted) {
             Thread.currentThread().interrupt();
         }
