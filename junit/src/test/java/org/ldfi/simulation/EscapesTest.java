@@ -136,13 +136,13 @@ class EscapesTest {
                 CompletableFuture.<String>failedFuture(new IllegalStateException()))) {
             assertThat(runService(() -> context -> {
                                 boolean hasPermit = new Semaphore(1).tryAcquire(1, TimeUnit.HOURS);
-                                parkWithoutHook();
+                                waitWithoutHook();
                                 try {
                                     return future.get(1, TimeUnit.HOURS);
                                 } catch (ExecutionException e) {
                                     return hasPermit ? "ok" : "error";
                                 } finally {
-                                    parkWithoutHook();
+                                    waitWithoutHook();
                                 }
                             })
                             .response())
@@ -151,7 +151,7 @@ class EscapesTest {
     }
 
     /** Parks as a logger's contended lock does, in code that is not instrumented. */
-    private static void parkWithoutHook() throws ReflectiveOperationException {
+    private static void waitWithoutHook() throws ReflectiveOperationException {
         LockSupport.class.getMethod("parkNanos", long.class).invoke(null, 1000L);
     }
 
