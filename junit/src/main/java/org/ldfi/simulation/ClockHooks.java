@@ -52,7 +52,7 @@ public final class ClockHooks {
 
     /** Returns null outside a simulation. */
     public static @Nullable Clock findVirtualClock() {
-        return VirtualClock.CURRENT.get() == null ? null : resolveClock(Clock.systemDefaultZone());
+        return VirtualClock.CURRENT.get() == null ? null : resolveClock(Clock.system(ZoneId.systemDefault()));
     }
 
     /** Both arguments are references to {@code now}. {@code virtualReference} has captured {@link #findVirtualClock}. */
@@ -66,7 +66,7 @@ public final class ClockHooks {
         if (VirtualClock.CURRENT.get() == null) {
             return realValue;
         }
-        Clock clock = zone == null ? Clock.systemDefaultZone() : Clock.system(zone);
+        Clock clock = Clock.system(zone == null ? ZoneId.systemDefault() : zone);
         return type.getMethod("now", Clock.class).invoke(null, resolveClock(clock));
     }
 
