@@ -38,6 +38,8 @@ public final class YamlTreeBuilder {
     /** Whether collections get their elements. Without them, a pass only checks the limits. */
     private final boolean keepsElements;
 
+    private boolean allowsDuplicateKeys;
+
     private YamlTreeBuilder(Parser parser, String sourceName, int firstLine, boolean keepsElements) {
         this.keepsElements = keepsElements;
         this.firstLine = firstLine;
@@ -54,9 +56,12 @@ public final class YamlTreeBuilder {
         return parseWith(text, sourceName, firstLine, YamlTreeBuilder::readDocument);
     }
 
-    /** Returns every document of {@code text}. An empty one is an empty scalar. */
+    /** Returns every document of another tool's file. An empty one is an empty scalar. As in Kubernetes, a duplicate key has its last value. */
     public static List<YamlNode> parseAll(String text, String sourceName) {
-        return parseWith(text, sourceName, 1, YamlTreeBuilder::readDocuments);
+        return parseWith(text, sourceName, 1, builder -> {
+            builder.allowsDuplicateKeys = true;
+            return builder.readDocuments();
+        });
     }
 
     private static <T> T parseWith(
@@ -223,7 +228,7 @@ public final class YamlTreeBuilder {
             YamlNode value = readNode(YamlNode.quote(key.asString()), depth + 1);
             YamlNode.Entry previous =
                     keepsElements ? entries.put(key.asString(), new YamlNode.Entry(key, value)) : null;
-            if (previous != null) {
+            if (previous != null && !allowsDuplicateKeys) {
                 throw key.createError("duplicate key " + YamlNode.quote(key.asString()) + ", first used on line "
                         + previous.key().line());
             }
