@@ -1,0 +1,8 @@
+# The main job on the meshes where it stalls
+
+## The questions
+
+A campaign that keeps 200 cores busy for half an hour takes three hours on 32, so one machine cannot answer these for 25 meshes.
+
+1. Which meshes miss 30 minutes at full size, before and after the changes, and do their runs or their solver jobs set the time?
+2. Where does the time of a hard mesh go on 200 real workers, with the leader and the log, which `RoundBenchmark` omits?
