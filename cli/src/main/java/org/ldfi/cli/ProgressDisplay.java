@@ -39,8 +39,8 @@ final class ProgressDisplay implements AutoCloseable {
     private static final long MIN_SHOWN_TIME_LEFT_MS = 1_000;
     private static final double RANGE_FACTOR = 2;
 
-    /** The share of the last sets of a proof can be too small for a double. */
-    private static final BigDecimal MAX_DECIDED_PERCENT = new BigDecimal("99.99");
+    /** The last sets of a proof can take most of its time, so above this share only its jobs show the progress. */
+    private static final double MAX_SHOWN_DECIDED_SHARE = 0.99;
     /** A campaign that ends sooner shows its findings in the summary alone. */
     private static final long FIRST_FINDING_LINE_MS = 30_000;
     /** A system that was never hardened has hundreds of findings, which the summary groups into problems. */
@@ -143,11 +143,12 @@ final class ProgressDisplay implements AutoCloseable {
         if (!summary.hasProofDecidedShare()) {
             return "";
         }
-        return Formats.sanitizeText(", "
-                + BigDecimal.valueOf(100 * summary.getProofDecidedShare())
-                        .setScale(2, RoundingMode.DOWN)
-                        .min(MAX_DECIDED_PERCENT)
-                + "% of the sets decided"
+        double share = summary.getProofDecidedShare();
+        String decided =
+                ", " + BigDecimal.valueOf(100 * share).setScale(2, RoundingMode.DOWN) + "% of the sets decided";
+        return Formats.sanitizeText((share > MAX_SHOWN_DECIDED_SHARE ? "" : decided)
+                + ", " + formatCount(summary.getProofFinishedJobCount(), "solver job") + " done, at least "
+                + formatCount(summary.getProofRemainingJobCount(), "job") + " left"
                 + (summary.getProofService().isEmpty() ? "" : ", now in " + summary.getProofService())
                 + (summary.getProofCounter().isEmpty() ? "" : ", counter " + summary.getProofCounter()));
     }

@@ -41,19 +41,22 @@ class ProgressDisplayTest {
     }
 
     @Test
-    void longProofShowsItsDecidedShareServiceAndCounter() {
+    void longProofShowsItsJobsAndNoShareThatRestsNearTheEnd() {
         CampaignSummary summary = createStatus(0)
                 .getSummaryBuilder()
-                .setProofDecidedShare(0.999999)
+                .setProofDecidedShare(0.98769)
+                .setProofFinishedJobCount(700)
+                .setProofRemainingJobCount(31)
                 .setProofService("shop")
                 .setProofCounter("retries")
                 .build();
 
         assertThat(ProgressDisplay.formatLine(summary, summary))
-                .endsWith(", 99.99% of the sets decided, now in shop, counter retries");
+                .endsWith(
+                        ", 98.76% of the sets decided, 700 solver jobs done, at least 31 jobs left, now in shop, counter retries");
         assertThat(ProgressDisplay.formatLine(
-                        summary.toBuilder().setProofDecidedShare(1).build(), summary))
-                .contains(", 99.99%");
+                        summary.toBuilder().setProofDecidedShare(0.999999).build(), summary))
+                .endsWith("findings, 700 solver jobs done, at least 31 jobs left, now in shop, counter retries");
     }
 
     @Test

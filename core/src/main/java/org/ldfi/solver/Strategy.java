@@ -24,6 +24,9 @@ public interface Strategy {
      */
     void acceptResult(Experiment experiment, Judgement judgement, ByteString observation, int round, long elapsedMs);
 
+    /** Signals that a further run of {@code experiment}, which has a result, has ended. */
+    default void acceptRepeatedResult(Experiment experiment) {}
+
     /** Signals that the result of the requested {@code experiment} will come much later than those requested with it. */
     default void acceptDelay(Experiment experiment) {}
 

@@ -123,13 +123,18 @@ final class StrategyHost implements StrategyContext {
         workerShare = count;
     }
 
-    /** Passes the result of the open task {@code run} to the strategy, unless it has had one for that experiment. */
+    /** Passes the result of the open task {@code run} to the strategy. */
     void deliverResult(Task.Run run, TaskResult.Ran result) {
         auditBudget.recordExperiment(result.elapsedMs());
         if (profile == null && run.experiment().equals(options.createProfileRun())) {
             profile = Objects.requireNonNullElse(result.profile(), TargetProfile.UNANSWERED);
         }
-        if (handover == null && requests.markDelivered(tasks.getRow(run.id()))) {
+        if (handover != null) {
+            return;
+        }
+        if (!requests.markDelivered(tasks.getRow(run.id()))) {
+            getStrategy().acceptRepeatedResult(run.experiment());
+        } else {
             getStrategy()
                     .acceptResult(
                             run.experiment(),

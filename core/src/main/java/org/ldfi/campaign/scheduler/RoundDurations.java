@@ -13,6 +13,9 @@ public final class RoundDurations {
     /** An experiment is late once it exceeds the usual time by this part of it: about 3 s of 36 s. */
     private static final int MARGIN_DIVISOR = 12;
 
+    /** In any round, an experiment is late at this multiple of the time of those that have ended, and of the campaign's first. */
+    private static final int SLOW_FACTOR = 3;
+
     private static final class Round {
         int openedCount;
         int closedCount;
@@ -26,6 +29,9 @@ public final class RoundDurations {
 
     private final Int2ObjectMap<Round> roundsByNumber = new Int2ObjectOpenHashMap<>();
 
+    /** The time of the first experiment to end. A round's own first results may be quick failures. */
+    private long firstUs;
+
     public void recordOpening(int roundNumber) {
         roundsByNumber.computeIfAbsent(roundNumber, absent -> new Round()).openedCount++;
     }
@@ -36,6 +42,9 @@ public final class RoundDurations {
         if (!round.hasUsualTime()) {
             round.usualUs = Math.max(round.usualUs, elapsedUs);
         }
+        if (firstUs <= 0) {
+            firstUs = elapsedUs;
+        }
         round.closedCount++;
         if (round.closedCount == round.openedCount) {
             roundsByNumber.remove(roundNumber);
@@ -45,8 +54,9 @@ public final class RoundDurations {
     /** Requires an open experiment in the round, which has run for {@code elapsedUs}. */
     public boolean isLate(int roundNumber, long elapsedUs) {
         Round round = roundsByNumber.get(roundNumber);
-        return round.openedCount >= MIN_EXPERIMENT_COUNT
-                && round.hasUsualTime()
-                && elapsedUs > round.usualUs + round.usualUs / MARGIN_DIVISOR;
+        if (round.openedCount >= MIN_EXPERIMENT_COUNT && round.hasUsualTime()) {
+            return elapsedUs > round.usualUs + round.usualUs / MARGIN_DIVISOR;
+        }
+        return firstUs > 0 && elapsedUs > SLOW_FACTOR * Math.max(firstUs, round.usualUs);
     }
 }

@@ -53,6 +53,8 @@ final class SearchViews {
         search.getProofProgress()
                 .ifPresent(proof -> status.getSummaryBuilder()
                         .setProofDecidedShare(proof.decidedShare())
+                        .setProofFinishedJobCount(proof.finishedJobCount())
+                        .setProofRemainingJobCount(proof.remainingJobCount())
                         .setProofService(proof.service())
                         .setProofCounter(proof.counter()));
         status.clearFindings()

@@ -33,6 +33,8 @@ final class AuditSampler {
     /** Half of a job's sample tests the promises, up to this many sets. */
     private static final int MAX_PROMISE_SET_COUNT = 50;
 
+    private static final int MAX_DRAW_COUNT = 8;
+
     private AuditSampler() {}
 
     /** Adds every passing set for each distinct request, and returns true; or adds nothing if they exceed {@code maxCount}. */
@@ -117,14 +119,27 @@ final class AuditSampler {
                 // Every other set follows its own retries and fallbacks.
                 IntList newFaults = IntArrayList.toList(reached.intStream().filter(earlierFaults::add));
                 IntList pool = tryCount % 2 == 0 || newFaults.isEmpty() ? reached : newFaults;
-                workspace.scenario.setInjected(pool.getInt(random.nextInt(pool.size())), true);
-                run = workspace.deriveRun(classIndex);
+                run = injectRandomFault(workspace, classIndex, pool, random);
             }
             if (run.isPass() && sampled.add(new IncompleteRuns.Key(classIndex, new IntOpenHashSet(faults)))) {
                 addRun(workspace, classIndex, faults, random, answer);
             }
         }
         answer.message.setCandidateCount(answer.message.getCandidateCount() + sampled.size());
+    }
+
+    /** Returns the run with one more fault of {@code pool}. In an early audit many lead to a hypothesis, so it draws again after those. */
+    private static Derivation injectRandomFault(
+            Workspace workspace, int classIndex, IntList pool, SplittableRandom random) {
+        for (int drawCount = 1; ; drawCount++) {
+            int fault = pool.getInt(random.nextInt(pool.size()));
+            workspace.scenario.setInjected(fault, true);
+            Derivation run = workspace.deriveRun(classIndex);
+            if (!run.undetermined || drawCount == MAX_DRAW_COUNT) {
+                return run;
+            }
+            workspace.scenario.setInjected(fault, false);
+        }
     }
 
     /** Any member may stand for the class, which tests the promise of traced attributes too. */

@@ -2,6 +2,7 @@ package org.ldfi.solver.guarded;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +40,7 @@ final class Audits {
     /** For each size that has any, the number of its entries in {@link #sizesByRun} and {@link #blocks}. */
     private final NavigableMap<Integer, Integer> openCountsBySize = new TreeMap<>();
 
-    /** The sizes whose early audit found too few sets that derive success. They are audited again once they are determined. */
+    /** The sizes whose early audit found too few sets that derive success. They are audited again beside slow runs, and once they are determined. */
     private final BitSet shortSizes = new BitSet();
 
     /** The audits up to this size have been opened. */
@@ -63,6 +64,11 @@ final class Audits {
             openedSize++;
             openAudit(openedSize, determinedSize);
         }
+    }
+
+    /** Repeats the audits that an earlier lineage left short. */
+    void repeatShortAudits(int determinedSize) {
+        Arrays.stream(shortSizes.stream().toArray()).forEach(size -> openAudit(size, determinedSize));
     }
 
     void repeatShortAudit(int size, int determinedSize) {

@@ -5,19 +5,14 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.ldfi.lineage.graph.ContractViolationException;
-import org.ldfi.lineage.graph.proto.LineageDelta;
-import org.ldfi.lineage.graph.proto.ProbePlan;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
-import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
-import org.ldfi.model.Request;
 import org.ldfi.solver.Handover;
 import org.ldfi.solver.ProofProgress;
 import org.ldfi.solver.Purpose;
@@ -51,6 +46,7 @@ public final class GuardedStrategy implements Strategy {
     private final FirstRuns firstRuns;
     private final OpenQuestions questions;
     private final Audits audits;
+    private final ProbeRuns probes;
 
     /** By size, the sets that are left to decide, if a listing has named them all. */
     private final Map<Integer, UndeterminedSets> listingsBySize = new HashMap<>();
@@ -58,8 +54,7 @@ public final class GuardedStrategy implements Strategy {
     /** The sizes whose derived failing sets have all been reported at the current lineage version. */
     private final BitSet reportedSizes = new BitSet();
 
-    /** The slow runs that their rounds have not waited for. */
-    private final Map<Experiment, ProposedRun> backgroundRuns = new LinkedHashMap<>();
+    private final SlowRuns slowRuns = new SlowRuns();
 
     private RoundState state = RoundState.RUNNING;
     private RoundRuns runs;
@@ -79,9 +74,6 @@ public final class GuardedStrategy implements Strategy {
 
     private int lastRound;
 
-    private int probeCount;
-    private int roundProbeStart;
-
     /** Whether the last round had a probe, or none has been planned yet. */
     private boolean expectsProbes = true;
 
@@ -93,9 +85,10 @@ public final class GuardedStrategy implements Strategy {
         listingScope = new ListingScope(store);
         questions = new OpenQuestions(question -> listingScope.restrictListing(planner.openBatch(question)));
         audits = new Audits(options, context, questions);
+        probes = new ProbeRuns(options, context);
         firstRuns = new FirstRuns(options, store, planner);
         reporter = new FailureReporter(options, context);
-        runs = new RoundRuns(context, 1);
+        runs = new RoundRuns(context, slowRuns, 1);
     }
 
     @Override
@@ -113,8 +106,7 @@ public final class GuardedStrategy implements Strategy {
             return;
         }
         planner.recordExperiment(elapsedMs);
-        // The ids of inherited probes are in use.
-        probeCount = Math.max(probeCount, experiment.probeId());
+        probes.reserveId(experiment.probeId());
         try {
             if (!store.addResult(experiment, context.getCountedIndex(experiment), judgement, observation)) {
                 stopSearch(new Handover.PlainEvidence());
@@ -124,7 +116,7 @@ public final class GuardedStrategy implements Strategy {
             fallBack(String.valueOf(exception.getMessage()));
             return;
         }
-        backgroundRuns.remove(experiment);
+        slowRuns.removeRun(experiment);
         int version = store.getVersion();
         boolean isAwaited = runs.acceptResult(experiment);
         // A pack may simply be too large for the target to answer.
@@ -136,16 +128,36 @@ public final class GuardedStrategy implements Strategy {
             lastRound = Math.max(lastRound, round);
             startRoundIfIdle();
         }
-        if (store.getVersion() == version && context.countOpenRuns() == 0) {
-            // The round waits for the solver alone.
-            context.limitConfirmations(planner.countIdleConfirmations(determinedSize));
+        if (store.getVersion() == version) {
+            renewConfirmations();
         }
     }
 
     @Override
+    public void acceptRepeatedResult(Experiment experiment) {
+        slowRuns.removeRun(experiment);
+        renewConfirmations();
+    }
+
+    @Override
     public void acceptDelay(Experiment experiment) {
-        if (runs.markDelayed(experiment)) {
+        int version = store.getVersion();
+        slowRuns.addDelayedRun(experiment);
+        if (runs.getAwaitedCount() > 0) {
             startRoundIfIdle();
+        }
+        if (store.getVersion() == version) {
+            renewConfirmations();
+        }
+    }
+
+    /** Lets further confirmations start if the round waits only for the solver and for slow runs. */
+    private void renewConfirmations() {
+        int openCount = context.countOpenRuns();
+        if (openCount <= slowRuns.countRuns()) {
+            int idleCount = planner.countIdleConfirmations(determinedSize);
+            context.limitConfirmations(
+                    idleCount == Integer.MAX_VALUE ? idleCount : Math.max(1, idleCount - openCount / 2));
         }
     }
 
@@ -169,7 +181,8 @@ public final class GuardedStrategy implements Strategy {
             startRoundIfIdle();
             return;
         }
-        requestProbes(answer);
+        store.addProbedKeys(answer.getProbedKeysList());
+        probes.requestProbes(answer, runs);
         requestProposedRuns(question, answer);
         batch.acceptAnswer(jobId, answer);
         if (question instanceof Question.Forecast && (batch.hasManyNewAnswers() || batch.isFinished())) {
@@ -229,7 +242,7 @@ public final class GuardedStrategy implements Strategy {
         if (state != RoundState.RUNNING) {
             return;
         }
-        backgroundRuns.putAll(runs.releaseDelayedRuns());
+        runs.releaseDelayedRuns();
         if (runs.getAwaitedCount() > 0) {
             return;
         }
@@ -243,15 +256,14 @@ public final class GuardedStrategy implements Strategy {
         context.publishDelta(store.drainDelta());
         questions.startVersion();
         reportedSizes.clear();
-        runs = new RoundRuns(context, lastRound + 1);
+        runs = new RoundRuns(context, slowRuns, lastRound + 1);
         if (store.getVersion() == 1) {
             if (firstRuns.offerRemainingGuesses(runs) && runs.getAwaitedCount() > 0) {
                 return;
             }
             runs.setFreeCount(Integer.MAX_VALUE);
         }
-        expectsProbes = planner.shouldProbe() && (probeCount == 0 || probeCount > roundProbeStart);
-        roundProbeStart = probeCount;
+        expectsProbes = probes.startRound() && planner.shouldProbe();
         context.limitConfirmations(planner.countEarlyConfirmations());
         startGathering();
         if (planner.mayBeLastRound() && !planner.shouldList(determinedSize + 1) && determinedSize >= 0) {
@@ -262,10 +274,10 @@ public final class GuardedStrategy implements Strategy {
     }
 
     private void startGathering() {
-        witnesses = new RoundWitnesses(backgroundRuns.values(), options.maxFaults());
+        witnesses = new RoundWitnesses(slowRuns.getBackgroundProposals(), options.maxFaults());
         unpackedWitnesses = new ListedWitnesses();
         listedSize = -1;
-        gatheredSize = planner.chooseGatheredSize(enumeratedSize + 1);
+        gatheredSize = planner.chooseGatheredSize(enumeratedSize + 1, slowRuns.countRuns() > 0);
         if (determinedSize < 0 && (gatheredSize > 0 || planner.shouldList(0))) {
             // A request class that takes an unseen branch without any fault may reveal whole subtrees, so it goes
             // first.
@@ -292,7 +304,7 @@ public final class GuardedStrategy implements Strategy {
     private void continueListing() {
         state = state.moveTo(RoundState.LISTING);
         int size = Math.max(listedSize, determinedSize) + 1;
-        boolean isListable = planner.shouldList(size) && probeCount == roundProbeStart;
+        boolean isListable = planner.shouldList(size) && !probes.hasProbeInRound();
         if (isListable && questions.isOpen(GuardedStrategy::isFinalEnumeration)) {
             // The listing leaves out the supersets of its sets.
             return;
@@ -386,7 +398,7 @@ public final class GuardedStrategy implements Strategy {
             finishGathering();
         } else if (question instanceof Question.Gather) {
             if (witnesses.getCount() > 0) {
-                planner.recordGathering(batch, probeCount > roundProbeStart, witnesses.getRequiredCount());
+                planner.recordGathering(batch, probes.hasProbeInRound(), witnesses.getRequiredCount());
             }
             finishGathering();
             if (witnesses.getCount() == 0) {
@@ -438,16 +450,22 @@ public final class GuardedStrategy implements Strategy {
                         runs.addSpareRun(new Run(experiment, Purpose.CANDIDATE, options.maxFaults() + 1))));
         planner.recordWave(witnesses.getRequiredCount(), runs.fillWave());
         context.limitConfirmations(planner.countLateConfirmations(determinedSize));
-        backgroundRuns.putAll(runs.releaseStragglers());
+        runs.releaseStragglers();
         boolean needsRuns = witnesses.getCount() > 0 && determinedSize < gatheredSize;
-        if (needsRuns && runs.getAwaitedCount() == 0 && !store.hasUnpublishedResult()) {
-            if (backgroundRuns.isEmpty() && !context.allowInheritedRunsAgain()) {
+        boolean awaitsSlowRuns = needsRuns && runs.getAwaitedCount() == 0 && !store.hasUnpublishedResult();
+        if (awaitsSlowRuns) {
+            if (slowRuns.getBackgroundRuns().isEmpty() && !context.allowInheritedRunsAgain()) {
                 fallBack("a fault set that has run cannot be derived from its own evidence");
                 return;
             }
-            runs.awaitFirstResult(backgroundRuns.keySet());
+            runs.awaitFirstResult(slowRuns.getBackgroundRuns());
+            // An audit that follows slow runs would take as long again.
+            audits.repeatShortAudits(determinedSize);
         }
-        if (planner.isNearEnd(gatheredSize, witnesses.getRequiredCount())) {
+        boolean displacesConfirmations = slowRuns.countRuns() > 0
+                && !awaitsSlowRuns
+                && context.countOpenRuns() + options.auditCount() >= context.getWorkerShare();
+        if (planner.isNearEnd(gatheredSize, witnesses.getRequiredCount()) && !displacesConfirmations) {
             // The audit runs on the workers that the last rounds leave idle, and not in a round of its own.
             audits.openAudits(gatheredSize, determinedSize);
         }
@@ -498,6 +516,7 @@ public final class GuardedStrategy implements Strategy {
         boolean isListing = planner.shouldList(determinedSize + 1);
         boolean isNearEnd = planner.isNearEnd(gatheredSize, witnesses.getRequiredCount());
         boolean listsNextSize = expectsProbes
+                || (!isListing && gatheredSize == enumeratedSize + 1)
                 || (isListing
                         && enumeratedSize == determinedSize
                         && (isNearEnd || enumeratedSize + 1 < options.maxFaults()));
@@ -510,20 +529,6 @@ public final class GuardedStrategy implements Strategy {
             if (planner.shouldPack() && !isListing && witnesses.getRequiredCount() == 0) {
                 questions.askOptionalQuestion(new Question.Prove(gatheredSize));
             }
-        }
-    }
-
-    private void requestProbes(JobAnswer answer) {
-        store.addProbedKeys(answer.getProbedKeysList());
-        for (ProbePlan plan : answer.getProbesList()) {
-            ProbePlan numbered = plan.toBuilder().setProbeId(++probeCount).build();
-            context.publishScript(
-                    probeCount,
-                    LineageDelta.newBuilder().setProbe(numbered).build().toByteString());
-            Request request =
-                    options.requests().get(plan.getHandlers(0).getScripts(0).getRequestIndex());
-            runs.requestRun(
-                    new Run(new Experiment(plan.getSeed(), request, FaultSet.EMPTY, probeCount), Purpose.PROBE, 0));
         }
     }
 
@@ -559,7 +564,7 @@ public final class GuardedStrategy implements Strategy {
                 if (question instanceof Question.Listing && planner.shouldPack()) {
                     runs.addSpareProposal(run, proposed);
                 } else {
-                    runs.offerRun(run);
+                    runs.offerProposal(run, proposed);
                 }
             }
         }

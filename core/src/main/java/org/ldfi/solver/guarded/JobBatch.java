@@ -8,6 +8,7 @@ import org.ldfi.solver.StrategyContext;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.JobKind;
+import org.ldfi.solver.guarded.proto.Subproblem;
 
 /**
  * The jobs that together answer one question at one lineage version.
@@ -37,7 +38,6 @@ final class JobBatch {
     private final StrategyContext context;
     private final int workerCount;
     private final Job template;
-    private final boolean isFinal;
 
     /** The unreported answers of a search that has been replaced. */
     private final List<JobAnswer> answers = new ArrayList<>();
@@ -59,8 +59,7 @@ final class JobBatch {
     private boolean searchesSubproblems;
 
     /** Opens {@code partCount} jobs that divide the rules, or the samples of an audit. */
-    JobBatch(StrategyContext context, int workerCount, Job template, int partCount, boolean isFinal) {
-        this.isFinal = isFinal;
+    JobBatch(StrategyContext context, int workerCount, Job template, int partCount) {
         this.context = context;
         this.workerCount = workerCount;
         this.template = template;
@@ -84,11 +83,6 @@ final class JobBatch {
         return template.getSize();
     }
 
-    /** Returns whether this enumeration completes its size, because no set of that size reaches a hypothesis. */
-    boolean isFinal() {
-        return isFinal;
-    }
-
     boolean hasJob(long jobId) {
         return tree.hasJob(jobId);
     }
@@ -104,9 +98,13 @@ final class JobBatch {
 
     /** Requires an open job. */
     ProofProgress getProgress() {
-        ProofProgress progress = tree.getProgress();
+        Subproblem oldest = tree.getOldestSubproblem();
         return new ProofProgress(
-                Math.max(replacedShare, progress.decidedShare()), progress.service(), progress.counter());
+                Math.max(replacedShare, tree.getDecidedShare()),
+                answerCount,
+                tree.countRemainingJobs(),
+                oldest.getService(),
+                oldest.getCounter());
     }
 
     double getExhaustiveWork() {

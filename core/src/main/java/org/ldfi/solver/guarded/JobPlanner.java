@@ -236,9 +236,9 @@ final class JobPlanner {
         return totalElapsedMs >= MIN_SLOW_EXPERIMENT_MS * experimentCount;
     }
 
-    /** Returns the size to gather witnesses for. One round serves all sizes, unless that holds up the smaller ones. */
-    int chooseGatheredSize(int nextSize) {
-        return shouldPack() && !gathersBySize ? options.maxFaults() : nextSize;
+    /** Returns the size to gather witnesses for. One round serves all sizes, unless that holds up the smaller ones. Without packs, that pays only beside slow runs. */
+    int chooseGatheredSize(int nextSize, boolean hasSlowRuns) {
+        return (shouldPack() || hasSlowRuns) && !gathersBySize ? options.maxFaults() : nextSize;
     }
 
     boolean shouldList(int size) {
@@ -364,6 +364,7 @@ final class JobPlanner {
                 .setSize(question.size())
                 .setWorkLimit((MIN_STATE_COUNT + Math.min(LARGE_STATE_COUNT, store.getStateCount())) * WORK_PER_STATE)
                 .setWorkPerSet(WORK_PER_SET)
+                .setPredictsDurations(isRoundExpensive())
                 .setLineageVersion(store.getVersion())
                 .setRandomSeed(Keys.combine(options.seeds().get(0), batchCount++));
         if (isRoundExpensive() && options.seeds().size() > 1) {
@@ -374,7 +375,7 @@ final class JobPlanner {
         }
         if (question instanceof Question.Forecast) {
             template.setKind(JobKind.ENUMERATE).setKnowsSmallerSets(true);
-            return new JobBatch(context, options.workerCount(), template.build(), 1, false);
+            return new JobBatch(context, options.workerCount(), template.build(), 1);
         }
         int partCount = countRuleParts();
         if (question instanceof Question.Audit audit) {
@@ -425,7 +426,7 @@ final class JobPlanner {
                 template.setPacking(planPacking(partCount, gather.witnesses())).setUsesProbes(shouldProbe());
             }
         }
-        return new JobBatch(context, options.workerCount(), template.build(), partCount, false);
+        return new JobBatch(context, options.workerCount(), template.build(), partCount);
     }
 
     private JobBatch openEnumeration(Question.Enumerate question, Job.Builder template) {
@@ -434,7 +435,7 @@ final class JobPlanner {
         template.setKnowsSmallerSets(question.isNextSize() && question.size() > 0 && question.listing() == null)
                 .setIsDetermined(question.isFinal())
                 .setMaxTrialWork(question.isNextSize() ? 0 : MAX_TRIAL_WORK);
-        return new JobBatch(context, options.workerCount(), template.build(), partCount, question.isFinal());
+        return new JobBatch(context, options.workerCount(), template.build(), partCount);
     }
 
     /** Without probes, most hypotheses behind counters are out of reach, and the bounds may be too slow to show it. */

@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Keys;
-import org.ldfi.solver.ProofProgress;
 import org.ldfi.solver.StrategyContext;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
@@ -91,10 +90,13 @@ final class JobTree {
         return Math.max(0, 1 - openShare);
     }
 
+    int countRemainingJobs() {
+        return openJobs.size() + pendingJobs.size();
+    }
+
     /** Requires an open job. */
-    ProofProgress getProgress() {
-        Subproblem oldest = openJobs.values().iterator().next().getSubproblem();
-        return new ProofProgress(getDecidedShare(), oldest.getService(), oldest.getCounter());
+    Subproblem getOldestSubproblem() {
+        return openJobs.values().iterator().next().getSubproblem();
     }
 
     int getUnreportedCount() {

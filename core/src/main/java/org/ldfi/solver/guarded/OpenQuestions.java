@@ -68,8 +68,9 @@ final class OpenQuestions {
 
     Optional<ProofProgress> getProofProgress() {
         return openQuestions.stream()
+                .filter(open -> !open.isOptional())
                 .map(OpenQuestion::batch)
-                .filter(batch -> batch.isFinal() && batch.isSearchingSubproblems())
+                .filter(JobBatch::isSearchingSubproblems)
                 .min(Comparator.comparingInt(JobBatch::getSize))
                 .map(JobBatch::getProgress);
     }

@@ -127,8 +127,7 @@ final class Packer {
         boolean isPacked = pack.faults.size() > pack.seed.faults().size()
                 || !retries.isEmpty()
                 || !workspace.isInScope(pack.faults, workspace.options.maxFaults());
-        boolean mayJoinWave = job.getPacking().getSpeculates() || (job.hasPacking() && job.getListsSets());
-        long durationMs = mayJoinWave ? predictDurationMs(workspace, pack) : 0;
+        long durationMs = job.getPredictsDurations() ? predictDurationMs(workspace, pack) : 0;
         for (int request : workspace.incompleteRuns.listRequestsToRun(workspace, pack.classIndex, pack.faults)) {
             ProposedRun.Builder run = answer.addRun(workspace, request, pack.faults)
                     .setSize(pack.size)

@@ -25,17 +25,19 @@ final class RoundRuns {
     private static final double COPY_SHARE = 0.03;
 
     private static final double AWAITED_SHARE = 0.9;
-    private static final double MAX_DELAYED_SHARE = 0.25;
+
+    /** Slow runs leave the other workers to the quick runs and the confirmations. */
+    private static final double MAX_SLOW_SHARE = 0.96;
 
     private static final int SPARE_DIVISOR = 4;
 
     private final StrategyContext context;
+    private final SlowRuns slowRuns;
     private final int number;
     private final Set<Experiment> awaitedRuns = new HashSet<>();
-    /** The runs that a later round proposes again if it needs them, and those of them that are awaited and late. */
+    /** The runs that a later round proposes again if it needs them. */
     private final Set<Experiment> offeredRuns = new HashSet<>();
 
-    private final Set<Experiment> delayedRuns = new HashSet<>();
     private final Map<Experiment, ProposedRun> proposals = new LinkedHashMap<>();
     private final List<Run> excessRuns = new ArrayList<>();
     private final List<Run> deferredRuns = new ArrayList<>();
@@ -46,8 +48,9 @@ final class RoundRuns {
     private boolean endsAtFirstResult;
 
     /** @param number one more than the longest chain of dependent experiments that precedes the round */
-    RoundRuns(StrategyContext context, int number) {
+    RoundRuns(StrategyContext context, SlowRuns slowRuns, int number) {
         this.context = context;
+        this.slowRuns = slowRuns;
         this.number = number;
     }
 
@@ -66,10 +69,19 @@ final class RoundRuns {
 
     /** Requests {@code run} if the wave has room. */
     void offerRun(Run run) {
-        if (count < maxCount && !awaitedRuns.contains(run.experiment())) {
-            offeredRuns.add(run.experiment());
-            requestRun(run);
+        Experiment experiment = run.experiment();
+        if (count >= maxCount || awaitedRuns.contains(experiment) || context.getJudgement(experiment) != null) {
+            return;
         }
+        if (SlowRuns.isPredictedSlow(proposals.getOrDefault(experiment, ProposedRun.getDefaultInstance()))) {
+            if (maxCount < Integer.MAX_VALUE
+                    && slowRuns.getPredictedCount() >= MAX_SLOW_SHARE * context.getWorkerShare()) {
+                return;
+            }
+            slowRuns.addPredictedRun(experiment);
+        }
+        offeredRuns.add(experiment);
+        requestRun(run);
     }
 
     /** Offers {@code run} with what its job predicts about it. One that exceeds the job's share waits for {@link #fillWave}. */
@@ -82,41 +94,36 @@ final class RoundRuns {
         }
     }
 
-    /** Stops waiting for the runs that are predicted to take far longer than most, and returns them. */
-    Map<Experiment, ProposedRun> releaseStragglers() {
+    /** Stops waiting for the runs that are predicted to take far longer than most, or than the quickest. */
+    void releaseStragglers() {
         Map<Experiment, ProposedRun> stragglers = new LinkedHashMap<>(proposals);
         stragglers.keySet().retainAll(awaitedRuns);
         long[] durationsMs = stragglers.values().stream()
                 .mapToLong(ProposedRun::getDurationMs)
                 .sorted()
                 .toArray();
-        long usualMs = durationsMs.length == 0 ? 0 : durationsMs[(int) (AWAITED_SHARE * (durationsMs.length - 1))];
-        stragglers.values().removeIf(run -> run.getDurationMs() <= usualMs + MAX_STRAGGLER_DELAY_MS);
+        if (durationsMs.length == 0) {
+            return;
+        }
+        long maxAwaitedMs = Math.min(
+                durationsMs[(int) (AWAITED_SHARE * (durationsMs.length - 1))] + MAX_STRAGGLER_DELAY_MS,
+                durationsMs[0] + SlowRuns.MAX_QUICK_DURATION_MS);
+        stragglers.values().removeIf(run -> run.getDurationMs() <= maxAwaitedMs);
         awaitedRuns.removeAll(stragglers.keySet());
-        delayedRuns.removeAll(stragglers.keySet());
-        return stragglers;
+        slowRuns.addBackgroundRuns(stragglers);
     }
 
-    /** Records that {@code experiment} is late, and returns whether the round may end without it. */
-    boolean markDelayed(Experiment experiment) {
-        return !endsAtFirstResult
-                && offeredRuns.contains(experiment)
-                && awaitedRuns.contains(experiment)
-                && delayedRuns.add(experiment);
-    }
-
-    /** Stops waiting if only a few late runs remain, and returns those that have a proposal. */
-    Map<Experiment, ProposedRun> releaseDelayedRuns() {
-        if (delayedRuns.isEmpty()
-                || delayedRuns.size() < awaitedRuns.size()
-                || delayedRuns.size() > MAX_DELAYED_SHARE * (resultCount + delayedRuns.size())) {
-            return Map.of();
+    /** Stops waiting if the round has a result, and only late runs remain. */
+    void releaseDelayedRuns() {
+        if (resultCount == 0
+                || awaitedRuns.size() > slowRuns.countRuns()
+                || !awaitedRuns.stream().allMatch(run -> offeredRuns.contains(run) && slowRuns.isDelayed(run))) {
+            return;
         }
         Map<Experiment, ProposedRun> released = new LinkedHashMap<>(proposals);
-        released.keySet().retainAll(delayedRuns);
-        delayedRuns.clear();
+        released.keySet().retainAll(awaitedRuns);
         awaitedRuns.clear();
-        return released;
+        slowRuns.addBackgroundRuns(released);
     }
 
     /** Makes a round without runs of its own wait for the first result of {@code experiments}. */
@@ -172,7 +179,6 @@ final class RoundRuns {
     /** Returns whether the round waited for {@code experiment}. */
     boolean acceptResult(Experiment experiment) {
         boolean isAwaited = awaitedRuns.remove(experiment);
-        delayedRuns.remove(experiment);
         resultCount += isAwaited ? 1 : 0;
         if (isAwaited && endsAtFirstResult) {
             awaitedRuns.clear();

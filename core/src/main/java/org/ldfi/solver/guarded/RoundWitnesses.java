@@ -12,7 +12,7 @@ final class RoundWitnesses {
     private final LongSet hypothesisKeys = new LongLinkedOpenHashSet();
     private long count;
 
-    /** Those in the campaign's scope. */
+    /** Those in the campaign's scope, apart from slow runs: the other work ends without them. */
     private long requiredCount;
 
     private int smallestSize = Integer.MAX_VALUE;
@@ -21,8 +21,9 @@ final class RoundWitnesses {
     RoundWitnesses(Collection<ProposedRun> backgroundRuns, int maxFaults) {
         for (ProposedRun run : backgroundRuns) {
             hypothesisKeys.addAll(run.getClaimedKeysList());
+            hypothesisKeys.addAll(run.getHypothesisKeysList());
             count++;
-            requiredCount += run.getSize() <= maxFaults ? 1 : 0;
+            requiredCount += run.getSize() <= maxFaults && !SlowRuns.isPredictedSlow(run) ? 1 : 0;
             recordRun(run);
         }
     }

@@ -17,4 +17,17 @@ class RoundDurationsTest {
 
         assertThat(durations.isLate(2, elapsedS * 1_000_000)).isEqualTo(isLate);
     }
+
+    @ParameterizedTest
+    @CsvSource({"36, 100, false", "36, 110, true", "1, 100, false", "1, 110, true", "60, 170, false", "60, 190, true"})
+    void experimentOfAMostlySlowRoundIsLateAtThriceTheTimeOfThoseThatEnded(
+            long closedS, long elapsedS, boolean isLate) {
+        RoundDurations durations = new RoundDurations();
+        durations.recordOpening(1);
+        durations.recordClosing(1, 36_000_000);
+        IntStream.range(0, 10).forEach(index -> durations.recordOpening(2));
+        durations.recordClosing(2, closedS * 1_000_000);
+
+        assertThat(durations.isLate(2, elapsedS * 1_000_000)).isEqualTo(isLate);
+    }
 }

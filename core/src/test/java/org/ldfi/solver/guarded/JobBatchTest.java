@@ -63,7 +63,7 @@ class JobBatchTest {
                 .setKnowsSmallerSets(seed % 2 == 0)
                 .setLineageVersion(countVersions(search))
                 .build();
-        JobBatch batch = new JobBatch(context, 2 + (int) (seed % 3), template, 1, true);
+        JobBatch batch = new JobBatch(context, 2 + (int) (seed % 3), template, 1);
         for (int jobId = 0; !batch.isFinished(); jobId++) {
             if (batch.hasJob(jobId)) {
                 Task.Solve task = new Task.Solve(jobId, 0, search.getLineageVersion(), context.jobs.get(jobId));

@@ -23,7 +23,7 @@ class RoundRunsTest {
     @ParameterizedTest
     @CsvSource({"0, 192", "8, 186", "23, 171", "500, 74"})
     void waveLeavesRoomForTheRunsThatOpenedWhileItWasPlanned(int otherRunCount, int expectedCount) {
-        RoundRuns runs = new RoundRuns(createContext(), 2);
+        RoundRuns runs = new RoundRuns(createContext(), new SlowRuns(), 2);
         runs.setFreeCount(WAVE_SIZE);
         IntStream.range(0, WORKER_COUNT)
                 .mapToObj(seed -> new Experiment(seed, new Request(Map.of()), FaultSet.EMPTY))
