@@ -25,7 +25,8 @@ public final class CounterHistory {
     /** A hash of the times at which they reach each threshold. */
     private long reachedHash;
 
-    private int reachedCount;
+    /** The additions that have been read, and the steps and counters that have been checked, since {@link #drainStepCount}. */
+    private long stepCount;
 
     /** The earliest time of those in {@link #reachedCounters}. */
     private long firstReachedMs = Derivation.NEVER_MS;
@@ -79,7 +80,6 @@ public final class CounterHistory {
         firstReachedMs = Derivation.NEVER_MS;
         reachedFilter = 0;
         reachedHash = 0;
-        reachedCount = 0;
         for (Counter counter : usedCounters) {
             LongArrayList times = additionTimes[counter.index];
             if (times.size() >= counter.minThreshold) {
@@ -91,7 +91,6 @@ public final class CounterHistory {
                         reachedMs,
                         (reachedFilter & counter.getFilterBit()) == 0 ? null : reachedCounters[bit]);
                 reachedFilter |= counter.getFilterBit();
-                reachedCount++;
                 firstReachedMs = Math.min(firstReachedMs, reachedMs);
                 for (int index = 0; index < Math.min(times.size(), counter.maxThreshold); index++) {
                     reachedHash += Keys.combine(times.getLong(index), counter.index);
@@ -101,8 +100,10 @@ public final class CounterHistory {
         return reachedHash != previousHash;
     }
 
-    int countReachedCounters() {
-        return reachedCount;
+    long drainStepCount() {
+        long count = stepCount;
+        stepCount = 0;
+        return count;
     }
 
     public int getCount(Counter counter) {
@@ -121,6 +122,7 @@ public final class CounterHistory {
         if (isClearOfThresholds(rule, run, startMs)) {
             return true;
         }
+        stepCount += run.steps.length;
         for (Derivation.Step step : run.steps) {
             boolean agrees = step.child() instanceof Child.CounterTest test
                     ? step.run().result == evaluateTest(test, startMs + step.startMs())
@@ -146,7 +148,8 @@ public final class CounterHistory {
             for (ReachedCounter counter = reachedCounters[Long.numberOfTrailingZeros(bits)];
                     counter != null;
                     counter = counter.next) {
-                if (counter.timeMs < timeMs && rule.hasVariable(counter.variable)) {
+                stepCount++;
+if (counter.timeMs < timeMs && rule.hasVariable(counter.variable)) {
                     hash += Keys.combine(counter.variable, -7);
                 }
             }
@@ -170,7 +173,8 @@ public final class CounterHistory {
     }
 
     private void addAddition(int counterIndex, long timeMs) {
-        if (additionTimes[counterIndex].isEmpty()) {
+        stepCount++;
+if (additionTimes[counterIndex].isEmpty()) {
             usedCounters.add(counters.get(counterIndex));
         }
         additionTimes[counterIndex].add(timeMs);

@@ -29,8 +29,8 @@ public final class Deriver {
     private static final int MAX_ITERATIONS = 1000;
     private static final int WORK_PER_RULE = 4;
 
-    /** Each cached run is checked against the counters that reach a threshold. */
-    private static final long WORK_PER_REACHED_COUNTER = 2;
+    /** Reading the additions of a run, and checking cached runs against them, takes this many steps for each unit of work. */
+    private static final int HISTORY_STEPS_PER_WORK_UNIT = 8;
 
     private static final int HISTORY_COUNT = 64;
     private static final int DEEP_FAULT_COUNT = 3;
@@ -94,7 +94,7 @@ public final class Deriver {
         for (int iteration = 0; iteration < MAX_ITERATIONS; iteration++) {
             Derivation root = deriveRule(graph.getRoot(), scenario.getSites().getRoot(), 0, 0);
             boolean countersChanged = history.loadAdditions(root);
-            scenario.getMeter().addWork(WORK_PER_REACHED_COUNTER * history.countReachedCounters());
+            scenario.getMeter().addWork(history.drainStepCount() / HISTORY_STEPS_PER_WORK_UNIT);
             if (!midRunCrashes.updateFrom(root) && (!countersChanged || history.agreesWith(graph.getRoot(), root, 0))) {
                 return root;
             }

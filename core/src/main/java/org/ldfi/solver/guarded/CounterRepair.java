@@ -25,7 +25,6 @@ import org.ldfi.solver.guarded.proto.Job;
  * search over derived runs.
  */
 final class CounterRepair {
-    private static final int MAX_DERIVATIONS = 250;
     private static final int ADDITION_WITNESS_PATHS_PER_STEP = 4;
     private static final int MAX_REMOVALS_PER_STEP = 2;
 
@@ -48,6 +47,11 @@ final class CounterRepair {
     private final long hypothesisKey;
     private final Set<TestResult> assumptions;
     private final List<Counter> counters;
+
+    /** The sites of the assumed counter tests, and those above them. */
+    private final Set<Site> testedSites = new HashSet<>();
+
+    private final long counterTestCount;
     private final PriorityQueue<Node> nodes = new PriorityQueue<>(BEST_FIRST);
     private final Set<IntSet> tried = new HashSet<>();
     private List<Derivation.Hypothesis> hypotheses = List.of();
@@ -70,17 +74,31 @@ final class CounterRepair {
                 .map(assumption -> ((Child.CounterTest) assumption.test()).counter)
                 .distinct()
                 .toList();
+        List<TestResult> tests = this.assumptions.stream().filter(assumption -> assumption.test() instanceof Child.CounterTest).toList();
+        counterTestCount = tests.size();
+        for (TestResult test : tests) {
+            Site site = test.site();
+            while (testedSites.add(site) && site != workspace.sites.getRoot()) {
+                site = site.getParent();
+            }
+        }
+        workspace.scenario.getMeter().addWork(assumptions.size());
     }
 
-    /** Returns whether some superset of {@code faults} reaches the hypothesis, and leaves it injected if so. */
-    boolean injectWitness(IntList faults) {
+    /** Returns whether one of about {@code maxDerivationCount} supersets of {@code faults} reaches the hypothesis, and leaves it injected if so. */
+    boolean injectWitness(IntList faults, int maxDerivationCount) {
         boolean reached = tryFaults(faults);
-        while (!reached && !nodes.isEmpty() && !isInfeasible && tried.size() < MAX_DERIVATIONS) {
-            Node node = nodes.poll();
+        while (!reached && hasUntriedMoves() && tried.size() < maxDerivationCount) {
+            Node node = nodes.remove();
             reached = node.moves().stream().anyMatch(move -> tryFaults(WitnessPath.unionFaults(node.faults(), move)));
         }
 
         return reached;
+    }
+
+    /** Returns whether further derivations may succeed. */
+    boolean hasUntriedMoves() {
+        return !nodes.isEmpty() && !isInfeasible;
     }
 
     /** Returns the hypotheses that the injected witness is predicted to reach. */
@@ -98,29 +116,28 @@ final class CounterRepair {
         workspace.scenario.replaceInjected(faults);
         Derivation run = workspace.predictRun(classIndex);
         hypotheses = run.listHypotheses();
+        workspace.scenario.getMeter().addWork(faults.size() + hypotheses.size());
         if (hypotheses.stream().anyMatch(hypothesis -> hypothesis.key() == hypothesisKey)) {
             return true;
         }
-        List<CounterUse> uses = CounterUse.listUses(run, workspace.sites, counters);
         int agreedCount = 0;
-        for (CounterUse use : uses) {
+        for (CounterUse use : CounterUse.listUses(run, workspace.scenario, counters, testedSites)) {
             if (assumptions.contains(new TestResult(use.site(), use.child(), !use.result()))) {
-                addNode(faults, agreedCount, uses, use);
+                addNode(faults, agreedCount, run, use);
                 return false;
             }
             agreedCount += assumptions.contains(new TestResult(use.site(), use.child(), use.result())) ? 1 : 0;
         }
         // With every test as assumed, something other than the counters keeps the witness path from its hypothesis.
         isInfeasible |= agreedCount
-                == assumptions.stream()
-                        .filter(test -> test.test() instanceof Child.CounterTest)
-                        .count();
+                == counterTestCount;
         return false;
     }
 
-    private void addNode(IntList faults, int agreedCount, List<CounterUse> uses, CounterUse contradicting) {
+    private void addNode(IntList faults, int agreedCount, Derivation run, CounterUse contradicting) {
         Child.CounterTest test = (Child.CounterTest) contradicting.child();
         long beforeMs = test.isFinal ? Derivation.NEVER_MS : contradicting.timeMs();
+        List<CounterUse> uses = CounterUse.listUses(run, workspace.scenario, contradicting.result() ? counters : List.of(test.counter));
         List<CounterUse> additions = uses.stream()
                 .filter(use -> use.child() instanceof Child.CounterAdd add
                         && add.counter == test.counter
@@ -156,6 +173,8 @@ final class CounterRepair {
                         .count()
                 : test.atLeast - additions.size();
 
-        nodes.add(new Node((int) distance - test.atLeast * agreedCount, beforeMs, faults, moves));
+        if (!moves.isEmpty()) {
+nodes.add(new Node((int) distance - test.atLeast * agreedCount, beforeMs, faults, moves));
+}
     }
 }

@@ -19,6 +19,9 @@ final class ReachedHypotheses {
     private final LongList changedKeys = new LongArrayList();
     private @Nullable Derivation run;
 
+    /** The run of {@link #runCountsByHandler}. It follows {@link #run} only on demand, because most runs are rejected for their hypotheses. */
+    private @Nullable Derivation countedRun;
+
     ReachedHypotheses(LineageGraph graph) {
         runCountsByHandler = new int[graph.getRules().size()];
         runCountsByHandler[graph.getRoot().index] = 1;
@@ -27,7 +30,7 @@ final class ReachedHypotheses {
     /** Replaces the run, and returns the keys that it may have gained or lost. The list is valid until the next call. */
     LongList replaceRun(Derivation next) {
         changedKeys.clear();
-        compareRuns(run, next);
+        compareHypotheses(run, next);
         run = next;
         return changedKeys;
     }
@@ -37,6 +40,8 @@ final class ReachedHypotheses {
     }
 
     boolean reachesHandler(Rule handler) {
+        compareHandlers(countedRun, run);
+        countedRun = run;
         return runCountsByHandler[handler.index] > 0;
     }
 
@@ -48,14 +53,26 @@ final class ReachedHypotheses {
         return countsByKey.size();
     }
 
-    private void compareRuns(@Nullable Derivation previous, @Nullable Derivation next) {
+    private void compareHypotheses(@Nullable Derivation previous, @Nullable Derivation next) {
         if (previous != next) {
-            Derivation.Step[] removed = previous == null ? Derivation.NO_STEPS : previous.steps;
-            Derivation.Step[] added = next == null ? Derivation.NO_STEPS : next.steps;
+            Derivation.Step[] removed = previous == null || !previous.undetermined ? Derivation.NO_STEPS : previous.steps;
+            Derivation.Step[] added = next == null || !next.undetermined ? Derivation.NO_STEPS : next.steps;
             addCount(next, 1);
             addCount(previous, -1);
             for (int index = 0; index < Math.max(removed.length, added.length); index++) {
-                compareRuns(
+                compareHypotheses(
+                        index < removed.length ? removed[index].run() : null,
+                        index < added.length ? added[index].run() : null);
+            }
+        }
+    }
+
+    private void compareHandlers(@Nullable Derivation previous, @Nullable Derivation next) {
+        if (previous != next) {
+            Derivation.Step[] removed = previous == null ? Derivation.NO_STEPS : previous.steps;
+            Derivation.Step[] added = next == null ? Derivation.NO_STEPS : next.steps;
+            for (int index = 0; index < Math.max(removed.length, added.length); index++) {
+                compareHandlers(
                         index < removed.length ? countStep(removed[index], -1) : null,
                         index < added.length ? countStep(added[index], 1) : null);
             }

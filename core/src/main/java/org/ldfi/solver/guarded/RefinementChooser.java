@@ -221,7 +221,7 @@ final class RefinementChooser {
     private Set<TestResult> collectFacts(List<TestResult> choices) {
         Set<TestResult> facts = new LinkedHashSet<>();
         Derivation run = workspace.deriveRun(workspace.chooseClass(classes, choices));
-        for (CounterUse use : CounterUse.listUses(run, workspace.sites, workspace.graph.getCounters())) {
+        for (CounterUse use : CounterUse.listUses(run, workspace.scenario, workspace.graph.getCounters())) {
             if (use.child() instanceof Child.CounterTest) {
                 facts.add(new TestResult(use.site(), use.child(), use.result()));
             }

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Counter;
@@ -31,8 +32,14 @@ final class WitnessPlanner {
     private static final int MAX_MID_RUN_CRASH_RANKS = 8;
     private static final int MAX_REPEATED_ADDITIONS = 8;
 
-    /** About one CPU second, after which a job plans no more witnesses of true counter tests. */
+    /** About one CPU second, after which a job repairs no more witnesses, and plans none of true counter tests. */
     private static final long MAX_COUNTER_WORK = 5_000_000;
+
+    /** A job that only plans may spend this much on the witnesses of each of its packs, which is more than fit into it. */
+    private static final long WORK_PER_PACK = 2_000_000;
+
+    /** The derivations of one repair in each pass over the proposals. Few repairs succeed, and most of those within a few derivations. */
+    private static final int[] DERIVATION_COUNTS = {1, 12, 60, 250};
 
     private final Workspace workspace;
     private final Job job;
@@ -40,6 +47,14 @@ final class WitnessPlanner {
 
     private final WitnessPathResolver resolver;
     private final Map<Counter, List<TimedPlan>> additionsByCounter = new HashMap<>();
+
+    /** The limit of each repair in the current pass. */
+    private int maxDerivationCount;
+
+    /** Whether that limit has stopped a repair of the current proposal. */
+    private boolean hasStoppedRepair;
+
+    private long maxWorkCount;
 
     WitnessPlanner(Workspace workspace, Job job, WitnessPathMap witnessPaths) {
         this.workspace = workspace;
@@ -58,27 +73,39 @@ final class WitnessPlanner {
     }
 
     void planWitnesses(CandidateSet candidates, Predicate<WitnessPathMap.Proposal> isSelected) {
-        // The proposals of true counter tests come last. Most are out of reach, and each failure takes many
-        // derivations.
-        long maxWorkCount = workspace.getWorkCount() + MAX_COUNTER_WORK;
-        for (WitnessPathMap.Proposal proposal : witnessPaths.getProposals()) {
-            if (!proposal.witnessPath().isCheap() && workspace.getWorkCount() > maxWorkCount) {
-                return;
-            } else if (job.getKind() == JobKind.PROVE
-                    && !candidates.getCandidates().isEmpty()) {
-                return;
-            } else if (isSelected.test(proposal) && candidates.needsWitness(proposal.hypothesisKey())) {
-                checkProposal(proposal, candidates);
-            }
+        Map<Boolean, List<WitnessPathMap.Proposal>> proposalsByCheapness = witnessPaths.getProposals().stream().filter(isSelected).collect(Collectors.partitioningBy(proposal -> proposal.witnessPath().isCheap()));
+        maxWorkCount = job.getPlansOnly() ? workspace.getWorkCount() + Math.max(MAX_COUNTER_WORK, WORK_PER_PACK * job.getPacking().getMaxPackCount()) : Long.MAX_VALUE;
+        List<WitnessPathMap.Proposal> pending = checkProposals(proposalsByCheapness.getOrDefault(true, List.of()), DERIVATION_COUNTS[0], candidates);
+        maxWorkCount = workspace.getWorkCount() + MAX_COUNTER_WORK;
+        // The proposals of true counter tests come last, because most are out of reach.
+        pending.addAll(proposalsByCheapness.getOrDefault(false, List.of()));
+        for (int pass = 1; pass < DERIVATION_COUNTS.length; pass++) {
+            pending = checkProposals(pending, DERIVATION_COUNTS[pass], candidates);
         }
     }
 
-    private void checkProposal(WitnessPathMap.Proposal proposal, CandidateSet candidates) {
-        long key = proposal.hypothesisKey();
-        CounterRepair witness = injectWitness(key, proposal.witnessPath());
-        if (witness == null) {
-            return;
+    /** Returns those of {@code proposals} for which more than {@code derivationCount} derivations in a repair may find a witness. */
+    private List<WitnessPathMap.Proposal> checkProposals(List<WitnessPathMap.Proposal> proposals, int derivationCount, CandidateSet candidates) {
+        maxDerivationCount = derivationCount;
+        List<WitnessPathMap.Proposal> pending = new ArrayList<>();
+        for (WitnessPathMap.Proposal proposal : proposals) {
+            if (workspace.getWorkCount() > maxWorkCount || (job.getKind() == JobKind.PROVE && !candidates.getCandidates().isEmpty())) {
+                return new ArrayList<>();
+            } else if (candidates.needsWitness(proposal.hypothesisKey())) {
+                hasStoppedRepair = false;
+                CounterRepair witness = injectWitness(proposal.hypothesisKey(), proposal.witnessPath());
+                if (witness != null) {
+                    addWitness(proposal, witness, candidates);
+                } else if (hasStoppedRepair) {
+                    pending.add(proposal);
+                }
+            }
         }
+        return pending;
+    }
+
+    private void addWitness(WitnessPathMap.Proposal proposal, CounterRepair witness, CandidateSet candidates) {
+        long key = proposal.hypothesisKey();
         List<Derivation.Hypothesis> hypotheses = witness.getHypotheses();
         if (!candidates.isWorthRunning(witness.classIndex, hypotheses)) {
             return;
@@ -201,7 +228,14 @@ final class WitnessPlanner {
 
     private @Nullable CounterRepair tryFaults(
             long key, IntList faults, List<TestResult> assumptions, Function<Counter, List<TimedPlan>> additions) {
+        if (workspace.getWorkCount() > maxWorkCount) {
+            return null;
+        }
         CounterRepair repair = new CounterRepair(workspace, additions, job, key, assumptions);
-        return repair.injectWitness(faults) ? repair : null;
+        if (repair.injectWitness(faults, maxDerivationCount)) {
+            return repair;
+        }
+        hasStoppedRepair |= repair.hasUntriedMoves();
+        return null;
     }
 }

@@ -138,7 +138,9 @@ final class Workspace {
     /** Runs a search with the bounds. Returns false if it has passed {@code job}'s trial, so that the family search should replace it. */
     boolean runTrial(Job job, Runnable search) {
         boolean isLimited = job.getMaxTrialWork() > 0 && supportsFamilies(job.getSize());
-        return scenario.getMeter().runWithinLimit(isLimited ? job.getMaxTrialWork() : Long.MAX_VALUE, search);
+        // The trial is that of the whole batch, which waits for its slowest job. One of several parts gets half of it.
+        long maxWork = job.getMaxTrialWork() / (job.getRules().getCount() > 1 ? 2 : 1);
+        return scenario.getMeter().runWithinLimit(isLimited ? maxWork : Long.MAX_VALUE, search);
     }
 
     Program getProgram() {

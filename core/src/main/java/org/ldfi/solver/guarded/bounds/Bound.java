@@ -203,6 +203,10 @@ public final class Bound {
         return bound;
     }
 
+    int countEvents() {
+        return events == null ? 0 : events.size();
+    }
+
     int countRequests() {
         return requests == null ? Integer.MAX_VALUE : Bits.countCommon(requests, requests);
     }

@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Bits;
 import org.ldfi.lineage.graph.Keys;
+import org.ldfi.lineage.graph.WorkMeter;
 
 /** Builds a set of bounds: it merges those of equal tag and cost, and leaves out those that another one covers. */
 final class BoundSet {
@@ -18,16 +19,33 @@ final class BoundSet {
     /** Shared faults that block attempts stay apart if their durations differ by more than this fraction. */
     private static final int DURATION_DIVISOR = 8;
 
+    /** Past this many bounds of one tag and cost, a bound joins the one with the nearest {@link CounterPressure}; journal/work-meter.md. */
+    private static final int MAX_PRESSURE_COUNT = 8;
+
+    /** A step compares two bounds of a chain, or reads one time of a counter. This many take as long as one combination. */
+    private static final int STEPS_PER_WORK_UNIT = 8;
+
+    private static final int STEPS_PER_CHARGE = 16 * STEPS_PER_WORK_UNIT;
+
     private final int budget;
+    private final WorkMeter meter;
     private final Bound candidate = new Bound();
     private long[] keys = new long[4];
     private Bound[] chains = new Bound[4];
     private int chainCount;
     private int boundCount;
+    private long unchargedStepCount;
     private @Nullable Long2IntOpenHashMap chainsByKey;
 
+    /** Creates a set for bounds without counter values, whose chains are short. */
     BoundSet(int budget) {
+        this(budget, new WorkMeter());
+    }
+
+    /** @param meter gets the work that depends on the lengths of the chains and of the counter values. The caller counts the combinations. */
+    BoundSet(int budget, WorkMeter meter) {
         this.budget = budget;
+        this.meter = meter;
     }
 
     /** Adds a copy of {@code bound}. */
@@ -99,6 +117,8 @@ final class BoundSet {
     }
 
     private void addCombination(long tag, Bound first, Bound second, @Nullable CounterEvents events, boolean parallel) {
+        long eventCount = first.countEvents() + second.countEvents();
+        addSteps((long) first.countEvents() * second.countEvents() + STEPS_PER_WORK_UNIT * eventCount / 2 + candidate.pressure.additionTimesMs().length / 2);
         if (events == CounterEvents.INFEASIBLE || !intersectRequests(first.requests, second.requests)) {
             return;
         }
@@ -150,13 +170,21 @@ final class BoundSet {
         long key = bound.events == null ? bound.tag : Keys.combine(bound.tag, bound.events.signature);
         int chain = findChain(bound.reachesGoal ? key + GOAL_KEY : key);
         Bound sameCost = null;
+        Bound nearest = null;
+        int pressureCount = 0;
         for (Bound other = chains[chain]; other != null; other = other.next) {
-            if (isMergeable(bound, other)) {
+            addSteps(1);
+            boolean hasSameCost = hasSameCost(bound, other);
+            if (hasSameCost && hasMergeablePressure(bound, other)) {
                 sameCost = other;
             } else if (isRedundant(bound, other)) {
                 return;
+            } else if (hasSameCost) {
+                pressureCount++;
+                nearest = nearest == null || bound.pressure.measureDistance(other.pressure) < bound.pressure.measureDistance(nearest.pressure) ? other : nearest;
             }
         }
+        sameCost = sameCost == null && pressureCount >= MAX_PRESSURE_COUNT ? nearest : sameCost;
         boolean isNew = sameCost == null;
         Bound target = sameCost == null ? bound.copy(bound.tag, bound.minMs, bound.maxMs) : sameCost;
         if (isNew) {
@@ -195,23 +223,32 @@ final class BoundSet {
         }
     }
 
-    /** Shared faults with different counts stay apart, so that intersecting their sets shows which ones add up. */
-    private static boolean isMergeable(Bound bound, Bound other) {
+    private void addSteps(long stepCount) {
+        unchargedStepCount += stepCount;
+        if (unchargedStepCount >= STEPS_PER_CHARGE) {
+            meter.addWork(unchargedStepCount / STEPS_PER_WORK_UNIT);
+            unchargedStepCount = 0;
+        }
+    }
+
+    private static boolean hasSameCost(Bound bound, Bound other) {
         if (other.pathFaultCount != bound.pathFaultCount
                 || other.sharedCount != bound.sharedCount
                 || other.midRunCrashCount != bound.midRunCrashCount) {
             return false;
         }
+        return !(bound.hasBlockedAttempt || other.hasBlockedAttempt)
+                || bound.sharedCount != 1
+                || bound.pathFaultCount != 0
+                || bound.isUndetermined()
+                || Math.abs(bound.maxMs - other.maxMs) * DURATION_DIVISOR <= Math.max(bound.maxMs, other.maxMs);
+    }
+
+    /** Shared faults with different counts stay apart, so that intersecting their sets shows which ones add up. */
+    private static boolean hasMergeablePressure(Bound bound, Bound other) {
         boolean covers = bound.pressure.coversCounts(other.pressure);
         boolean isCovered = other.pressure.coversCounts(bound.pressure);
 
-        if ((bound.hasBlockedAttempt || other.hasBlockedAttempt)
-                && bound.sharedCount == 1
-                && bound.pathFaultCount == 0
-                && !bound.isUndetermined()
-                && Math.abs(bound.maxMs - other.maxMs) * DURATION_DIVISOR > Math.max(bound.maxMs, other.maxMs)) {
-            return false;
-        }
         return bound.sharedCount == 0 ? covers || isCovered : covers && isCovered;
     }
 
@@ -242,8 +279,9 @@ final class BoundSet {
         return other.assumedCount <= bound.assumedCount && other.covers(bound);
     }
 
-    private static boolean isCovered(Bound chain, Bound bound) {
+    private boolean isCovered(Bound chain, Bound bound) {
         for (Bound other = chain; other != null; other = other.next) {
+            addSteps(1);
             if (other != bound && isRedundant(bound, other)) {
                 return true;
             }

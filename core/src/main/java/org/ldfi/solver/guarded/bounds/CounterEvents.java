@@ -65,6 +65,10 @@ final class CounterEvents {
                 new CounterEvent(counter, CounterEvent.Type.REACHED, 0, threshold, 0, timeMs, timeMs));
     }
 
+    int size() {
+        return events.length;
+    }
+
     boolean needsAdditions() {
         return Arrays.stream(events).anyMatch(event -> event.type() == CounterEvent.Type.TRUE_TEST);
     }

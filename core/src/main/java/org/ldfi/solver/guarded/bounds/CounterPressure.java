@@ -60,6 +60,11 @@ record CounterPressure(
         return additionTimesMs.length >= other.additionTimesMs.length && missingCount <= other.missingCount;
     }
 
+    /** Returns by how many additions the counts of the two differ. */
+    long measureDistance(CounterPressure other) {
+        return Math.abs(additionTimesMs.length - other.additionTimesMs.length) + Math.abs((long) missingCount - other.missingCount);
+    }
+
     boolean covers(CounterPressure other) {
         if (this == other) {
             return true;

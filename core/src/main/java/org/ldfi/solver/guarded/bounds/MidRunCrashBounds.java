@@ -39,7 +39,7 @@ final class MidRunCrashBounds {
      */
     Bound[] boundAnswers(
             Child.Rpc rpc, Counter midRunCrashes, Site site, Bound[] whole, Bound[] truncated, int budget) {
-        BoundSet answers = new BoundSet(budget);
+        BoundSet answers = new BoundSet(budget, scenario.getMeter());
         // Work that the handler has abandoned can be truncated although the handler ends.
         boolean abandonsWork = rpc.handler.rule.abandonsWork && truncated != whole;
         scenario.getMeter().addWork(2L * truncated.length);
@@ -125,7 +125,7 @@ final class MidRunCrashBounds {
     private void addServed(BoundSet answers, Counter midRunCrashes, Site site, Bound[] runs, int budget) {
         Bound alive = createTest(midRunCrashes, false);
         boolean isInjected = site.isInjected(Site.CRASH_AT_END);
-        BoundSet ended = new BoundSet(budget);
+        BoundSet ended = new BoundSet(budget, scenario.getMeter());
         for (Bound run : runs) {
             if (run.isUndetermined()) {
                 answers.addSequential(run.tag, alive, run);
@@ -149,7 +149,7 @@ final class MidRunCrashBounds {
         Bound alive = createTest(midRunCrashes, false);
         Bound dead = createTest(midRunCrashes, true);
         answers.add(boundRefusal(midRunCrashes));
-        BoundSet stopped = new BoundSet(budget);
+        BoundSet stopped = new BoundSet(budget, scenario.getMeter());
         for (Bound run : truncated) {
             stopped.addSequential(0, run, dead);
         }

@@ -62,7 +62,7 @@ final class NetworkBounds {
     private Bound[] boundCountedAttempt(Child.Rpc rpc, Site site, int effects, Bound[] handler, int budget) {
         boolean mayAddMore = (effects & AttemptFaults.SERVICE_WIDE) == 0
                 && hasTrackedCounter(rpc.serviceFaultAdditions, rpc.additions.length);
-        BoundSet bounds = new BoundSet(budget);
+        BoundSet bounds = new BoundSet(budget, scenario.getMeter());
         addCountedRuns(
                 bounds,
                 Bound.create(0, 0, null),
@@ -109,7 +109,7 @@ final class NetworkBounds {
         if ((effects & AttemptFaults.REQUEST_LOST) != 0) {
             return new Bound[] {Bound.create(ResultTable.TIMEOUT, timeoutMs, null)};
         }
-        BoundSet bounds = new BoundSet(budget);
+        BoundSet bounds = new BoundSet(budget, scenario.getMeter());
         Bound[] answers = (effects & AttemptFaults.UNSERVED) != 0
                 ? NO_BOUNDS
                 : MidRunCrashBounds.addLateMidRunCrashes(handler, timeoutMs - 2 * rpc.kind.latencyMs());
@@ -171,7 +171,7 @@ final class NetworkBounds {
     private Bound[] delayAnswers(Child.Rpc rpc, int variable, Bound[] answers, int budget) {
         Bound delay = createSharedFault(0, rpc.kind.destination().serviceDelayMs(), variable);
         delay.hasBlockedAttempt = true;
-        BoundSet delayed = new BoundSet(budget);
+        BoundSet delayed = new BoundSet(budget, scenario.getMeter());
         for (Bound answer : answers) {
             if (!answer.isUndetermined() && answer.tag != ResultTable.CRASHED) {
                 delayed.addSequential(answer.tag, answer, delay);
@@ -202,7 +202,7 @@ final class NetworkBounds {
     }
 
     Bound[] boundDeadline(Child.Deadline deadline, Bound[] operand, int budget) {
-        BoundSet bounds = new BoundSet(budget);
+        BoundSet bounds = new BoundSet(budget, scenario.getMeter());
         for (Bound bound : MidRunCrashBounds.addLateMidRunCrashes(operand, deadline.timeoutMs)) {
             addLimited(bounds, bound, deadline.timeoutMs, false);
         }

@@ -179,7 +179,7 @@ final class RaceBounds {
 
     private BoundSet createSet(Bound[] joined, Branch branch) {
         meter.addWork((long) joined.length * branch.terms().length);
-        return new BoundSet(budget);
+        return new BoundSet(budget, meter);
     }
 
     /** Returns the index of the term's result among the successes, or -1. */

@@ -67,7 +67,7 @@ final class RuleEvaluation {
         this.crashing = crashing;
         this.listener = listener;
         requiredTest = listener == null ? scenario.getForcedTests().findRequiredTest(rule) : null;
-        outcomes = new BoundSet(budget);
+        outcomes = new BoundSet(budget, scenario.getMeter());
         termsByChild = new Bound[rule.children.size()][];
     }
 
@@ -102,7 +102,7 @@ final class RuleEvaluation {
         if (Arrays.stream(bounds).noneMatch(bound -> bound.reachesGoal && !bound.isUndetermined())) {
             return bounds;
         }
-        BoundSet stopped = new BoundSet(budget);
+        BoundSet stopped = new BoundSet(budget, scenario.getMeter());
         for (Bound bound : bounds) {
             stopped.add(bound.reachesGoal ? bound.copy(Bound.UNKNOWN, 0, 0) : bound);
         }
@@ -146,7 +146,7 @@ final class RuleEvaluation {
         for (Bound ending : stage) {
             BoundSet extended = ending.isUndetermined()
                     ? outcomes
-                    : prefixesByGuard.computeIfAbsent(ending.tag, guard -> new BoundSet(budget));
+                    : prefixesByGuard.computeIfAbsent(ending.tag, guard -> new BoundSet(budget, scenario.getMeter()));
             for (Bound bound : prefix) {
                 extended.addSequential(ending.isUndetermined() ? ending.tag : 0, bound, ending);
             }
@@ -205,7 +205,7 @@ final class RuleEvaluation {
     }
 
     private Bound[] joinTerms(Bound[] stage, Bound[] terms) {
-        BoundSet joined = new BoundSet(budget);
+        BoundSet joined = new BoundSet(budget, scenario.getMeter());
         scenario.getMeter().addWork((long) stage.length * terms.length);
         for (Bound left : stage) {
             for (Bound right : terms) {
@@ -221,7 +221,7 @@ final class RuleEvaluation {
 
     /** Keeps only the guards in which each fault acts once. */
     private Bound[] widenGuards(Bound[] stage) {
-        BoundSet widened = new BoundSet(budget);
+        BoundSet widened = new BoundSet(budget, scenario.getMeter());
         for (Bound bound : stage) {
             if (!bound.isUndetermined() && bound.witnessSize + bound.assumedCount > bound.getCost()) {
                 bound.tag = ANY_GUARD;
@@ -236,7 +236,7 @@ final class RuleEvaluation {
         long offsetMs = state.children[0].spec.offsetMs();
         for (Bound term : getTerms(state, state.children[0], prefix)) {
             Bound started = term.isUndetermined() ? term : term.abandon();
-            BoundSet joined = term.isUndetermined() ? outcomes : new BoundSet(budget);
+            BoundSet joined = term.isUndetermined() ? outcomes : new BoundSet(budget, scenario.getMeter());
             scenario.getMeter().addWork(prefix.length);
             for (Bound bound : prefix) {
                 joined.addParallel(started.tag, bound, started);
