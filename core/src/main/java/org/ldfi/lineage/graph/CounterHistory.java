@@ -149,7 +149,7 @@ public final class CounterHistory {
                     counter != null;
                     counter = counter.next) {
                 stepCount++;
-if (counter.timeMs < timeMs && rule.hasVariable(counter.variable)) {
+                if (counter.timeMs < timeMs && rule.hasVariable(counter.variable)) {
                     hash += Keys.combine(counter.variable, -7);
                 }
             }
@@ -174,7 +174,7 @@ if (counter.timeMs < timeMs && rule.hasVariable(counter.variable)) {
 
     private void addAddition(int counterIndex, long timeMs) {
         stepCount++;
-if (additionTimes[counterIndex].isEmpty()) {
+        if (additionTimes[counterIndex].isEmpty()) {
             usedCounters.add(counters.get(counterIndex));
         }
         additionTimes[counterIndex].add(timeMs);

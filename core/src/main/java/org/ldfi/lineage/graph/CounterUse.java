@@ -19,7 +19,8 @@ public record CounterUse(Child child, Site site, long timeMs, boolean result) {
     }
 
     /** Returns those of the uses that the client and the handlers of {@code sites} make. {@code sites} must hold the parent of each member. */
-    public static List<CounterUse> listUses(Derivation root, Scenario scenario, List<Counter> counters, Set<Site> sites) {
+    public static List<CounterUse> listUses(
+            Derivation root, Scenario scenario, List<Counter> counters, Set<Site> sites) {
         return new Collector(scenario, counters, sites::contains).listUses(root);
     }
 

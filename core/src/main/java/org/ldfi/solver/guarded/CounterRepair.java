@@ -74,7 +74,9 @@ final class CounterRepair {
                 .map(assumption -> ((Child.CounterTest) assumption.test()).counter)
                 .distinct()
                 .toList();
-        List<TestResult> tests = this.assumptions.stream().filter(assumption -> assumption.test() instanceof Child.CounterTest).toList();
+        List<TestResult> tests = this.assumptions.stream()
+                .filter(assumption -> assumption.test() instanceof Child.CounterTest)
+                .toList();
         counterTestCount = tests.size();
         for (TestResult test : tests) {
             Site site = test.site();
@@ -129,15 +131,15 @@ final class CounterRepair {
             agreedCount += assumptions.contains(new TestResult(use.site(), use.child(), use.result())) ? 1 : 0;
         }
         // With every test as assumed, something other than the counters keeps the witness path from its hypothesis.
-        isInfeasible |= agreedCount
-                == counterTestCount;
+        isInfeasible |= agreedCount == counterTestCount;
         return false;
     }
 
     private void addNode(IntList faults, int agreedCount, Derivation run, CounterUse contradicting) {
         Child.CounterTest test = (Child.CounterTest) contradicting.child();
         long beforeMs = test.isFinal ? Derivation.NEVER_MS : contradicting.timeMs();
-        List<CounterUse> uses = CounterUse.listUses(run, workspace.scenario, contradicting.result() ? counters : List.of(test.counter));
+        List<CounterUse> uses =
+                CounterUse.listUses(run, workspace.scenario, contradicting.result() ? counters : List.of(test.counter));
         List<CounterUse> additions = uses.stream()
                 .filter(use -> use.child() instanceof Child.CounterAdd add
                         && add.counter == test.counter
@@ -174,7 +176,7 @@ final class CounterRepair {
                 : test.atLeast - additions.size();
 
         if (!moves.isEmpty()) {
-nodes.add(new Node((int) distance - test.atLeast * agreedCount, beforeMs, faults, moves));
-}
+            nodes.add(new Node((int) distance - test.atLeast * agreedCount, beforeMs, faults, moves));
+        }
     }
 }

@@ -55,7 +55,8 @@ final class ReachedHypotheses {
 
     private void compareHypotheses(@Nullable Derivation previous, @Nullable Derivation next) {
         if (previous != next) {
-            Derivation.Step[] removed = previous == null || !previous.undetermined ? Derivation.NO_STEPS : previous.steps;
+            Derivation.Step[] removed =
+                    previous == null || !previous.undetermined ? Derivation.NO_STEPS : previous.steps;
             Derivation.Step[] added = next == null || !next.undetermined ? Derivation.NO_STEPS : next.steps;
             addCount(next, 1);
             addCount(previous, -1);

@@ -73,9 +73,18 @@ final class WitnessPlanner {
     }
 
     void planWitnesses(CandidateSet candidates, Predicate<WitnessPathMap.Proposal> isSelected) {
-        Map<Boolean, List<WitnessPathMap.Proposal>> proposalsByCheapness = witnessPaths.getProposals().stream().filter(isSelected).collect(Collectors.partitioningBy(proposal -> proposal.witnessPath().isCheap()));
-        maxWorkCount = job.getPlansOnly() ? workspace.getWorkCount() + Math.max(MAX_COUNTER_WORK, WORK_PER_PACK * job.getPacking().getMaxPackCount()) : Long.MAX_VALUE;
-        List<WitnessPathMap.Proposal> pending = checkProposals(proposalsByCheapness.getOrDefault(true, List.of()), DERIVATION_COUNTS[0], candidates);
+        Map<Boolean, List<WitnessPathMap.Proposal>> proposalsByCheapness = witnessPaths.getProposals().stream()
+                .filter(isSelected)
+                .collect(Collectors.partitioningBy(
+                        proposal -> proposal.witnessPath().isCheap()));
+        maxWorkCount = job.getPlansOnly()
+                ? workspace.getWorkCount()
+                        + Math.max(
+                                MAX_COUNTER_WORK,
+                                WORK_PER_PACK * job.getPacking().getMaxPackCount())
+                : Long.MAX_VALUE;
+        List<WitnessPathMap.Proposal> pending =
+                checkProposals(proposalsByCheapness.getOrDefault(true, List.of()), DERIVATION_COUNTS[0], candidates);
         maxWorkCount = workspace.getWorkCount() + MAX_COUNTER_WORK;
         // The proposals of true counter tests come last, because most are out of reach.
         pending.addAll(proposalsByCheapness.getOrDefault(false, List.of()));
@@ -85,11 +94,14 @@ final class WitnessPlanner {
     }
 
     /** Returns those of {@code proposals} for which more than {@code derivationCount} derivations in a repair may find a witness. */
-    private List<WitnessPathMap.Proposal> checkProposals(List<WitnessPathMap.Proposal> proposals, int derivationCount, CandidateSet candidates) {
+    private List<WitnessPathMap.Proposal> checkProposals(
+            List<WitnessPathMap.Proposal> proposals, int derivationCount, CandidateSet candidates) {
         maxDerivationCount = derivationCount;
         List<WitnessPathMap.Proposal> pending = new ArrayList<>();
         for (WitnessPathMap.Proposal proposal : proposals) {
-            if (workspace.getWorkCount() > maxWorkCount || (job.getKind() == JobKind.PROVE && !candidates.getCandidates().isEmpty())) {
+            if (workspace.getWorkCount() > maxWorkCount
+                    || (job.getKind() == JobKind.PROVE
+                            && !candidates.getCandidates().isEmpty())) {
                 return new ArrayList<>();
             } else if (candidates.needsWitness(proposal.hypothesisKey())) {
                 hasStoppedRepair = false;

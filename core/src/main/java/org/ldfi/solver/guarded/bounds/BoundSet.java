@@ -117,8 +117,10 @@ final class BoundSet {
     }
 
     private void addCombination(long tag, Bound first, Bound second, @Nullable CounterEvents events, boolean parallel) {
-        long eventCount = first.countEvents() + second.countEvents();
-        addSteps((long) first.countEvents() * second.countEvents() + STEPS_PER_WORK_UNIT * eventCount / 2 + candidate.pressure.additionTimesMs().length / 2);
+        long eventCount = (long) first.countEvents() + second.countEvents();
+        addSteps((long) first.countEvents() * second.countEvents()
+                + STEPS_PER_WORK_UNIT * eventCount / 2
+                + candidate.pressure.additionTimesMs().length / 2);
         if (events == CounterEvents.INFEASIBLE || !intersectRequests(first.requests, second.requests)) {
             return;
         }
@@ -181,7 +183,11 @@ final class BoundSet {
                 return;
             } else if (hasSameCost) {
                 pressureCount++;
-                nearest = nearest == null || bound.pressure.measureDistance(other.pressure) < bound.pressure.measureDistance(nearest.pressure) ? other : nearest;
+                nearest = nearest == null
+                                || bound.pressure.measureDistance(other.pressure)
+                                        < bound.pressure.measureDistance(nearest.pressure)
+                        ? other
+                        : nearest;
             }
         }
         sameCost = sameCost == null && pressureCount >= MAX_PRESSURE_COUNT ? nearest : sameCost;

@@ -62,7 +62,8 @@ record CounterPressure(
 
     /** Returns by how many additions the counts of the two differ. */
     long measureDistance(CounterPressure other) {
-        return Math.abs(additionTimesMs.length - other.additionTimesMs.length) + Math.abs((long) missingCount - other.missingCount);
+        return Math.abs(additionTimesMs.length - other.additionTimesMs.length)
+                + Math.abs((long) missingCount - other.missingCount);
     }
 
     boolean covers(CounterPressure other) {

@@ -7,6 +7,8 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.ldfi.lineage.graph.Bits;
+import org.ldfi.lineage.graph.Derivation;
+import org.ldfi.lineage.graph.WorkMeter;
 
 class BoundSetTest {
     @Test
@@ -25,6 +27,44 @@ class BoundSetTest {
                     .allMatch(
                             bound -> result.stream().anyMatch(kept -> kept.covers(bound) && hasRequests(kept, bound)));
         }
+    }
+
+    @Test
+    void boundsWithManyPressuresMergeIntoFewThatCoverThem() {
+        for (long seed = 0; seed < 100; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            List<Bound> added = Stream.generate(() -> generateBoundWithPressure(random))
+                    .limit(300)
+                    .toList();
+            BoundSet set = new BoundSet(2);
+            added.forEach(set::add);
+
+            List<Bound> result = List.of(set.toArray());
+
+            assertThat(result).as("seed %d", seed).hasSizeLessThanOrEqualTo(8);
+            assertThat(added)
+                    .as("seed %d", seed)
+                    .allMatch(bound -> result.stream().anyMatch(kept -> kept.covers(bound)));
+        }
+    }
+
+    @Test
+    void scanningLongChainsReachesTheWorkLimit() {
+        WorkMeter meter = new WorkMeter();
+        BoundSet set = new BoundSet(2, meter);
+
+        // Blocked attempts whose durations differ by half stay apart, and no range covers another.
+        boolean isWithinLimit = meter.runWithinLimit(1000, () -> {
+            for (int index = 0; index < 1000; index++) {
+                Bound bound = Bound.create(0, 1L << index % 40, null);
+                bound.sharedCount = 1;
+                bound.sharedFaults = new long[] {1};
+                bound.hasBlockedAttempt = true;
+                set.add(bound);
+            }
+        });
+
+        assertThat(isWithinLimit).isFalse();
     }
 
     /** The branches of a group have one tag, and the second is the only one that can run beside the third. */
@@ -58,6 +98,16 @@ class BoundSetTest {
         bound.sharedFaults = new long[] {1 + random.nextInt(3)};
         bound.hasBlockedAttempt = random.nextBoolean();
         bound.requests = random.nextInt(4) == 0 ? null : new long[] {1 + random.nextInt(7)};
+        return bound;
+    }
+
+    private static Bound generateBoundWithPressure(SplittableRandom random) {
+        Bound bound = Bound.create(0, random.nextInt(50), null);
+        bound.sharedCount = 1;
+        bound.sharedFaults = new long[] {1L << random.nextInt(Long.SIZE)};
+        long[] timesMs = random.longs(random.nextInt(100), 0, 50).sorted().toArray();
+        bound.pressure = new CounterPressure(
+                timesMs, 100, 1 + random.nextInt(100), random.nextInt(50), 0, Derivation.NEVER_MS, false);
         return bound;
     }
 
