@@ -55,14 +55,8 @@ time unused.
 - A set that is flaky, or that loses evidence, makes the coordinator read every stored diagram again, one at a time. So does a failed run that was requested after the
   last report of its set, until a diagram explains it.
 - The end of a campaign whose search has thrown replays its history.
-- The inferred search lists its model's sets one by one. It ends with `limit-exceeded` past a million.
+- The inferred search lists its model's sets one by one. It ends with `limit-exceeded` if they cannot fit one result.
 
 ## An entry that exhausts the heap for a reason that nobody has found
 
-An exception ends only its campaign, because every replica throws it at the same entry. An `OutOfMemoryError` is not deterministic, so it still ends the process.
-
-One design was worked out and not built. A coordinator records the campaign whose search it is running. After two exits there, it follows that campaign as it does
-one of another search version, and as leader it stops it. That is sound only if every replica does so. If one follower alone has a small heap, its state differs
-from the others' from then on: it may write no snapshot, and a resume would give its tasks other ids. The leader would have to learn of that, and log an end that makes every
-replica discard the search. That is a new protocol between the replicas, whose mistakes would be wrong answers. Today's remedies lose nothing: a larger heap for one start, or an
-upgrade that changes the search version, after which no old entry reaches a search.
+[heap-exhaustion.md](heap-exhaustion.md) has the design.

@@ -10,6 +10,7 @@ import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.MarkerFile;
 import org.ldfi.cluster.launch.JvmSizing;
 import org.ldfi.cluster.node.CoordinatorNode;
+import org.ldfi.cluster.node.HeapFailureHandler;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,6 +43,7 @@ public final class CoordinatorCommand extends NodeCommand {
         if (!MarkerFile.LOSSY_UPGRADE_ALLOWED.exists(directory)) {
             upgrade.checkLog(directory, nodeName, nodeDirectory);
         }
+        HeapFailureHandler.installHandler();
         new CoordinatorNode(directory, nodeName, nodeDirectory, bindHost).run(stop);
     }
 }

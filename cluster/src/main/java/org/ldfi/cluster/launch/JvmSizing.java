@@ -102,8 +102,7 @@ public record JvmSizing(long coordinatorHeapMib, long workerHeapMib) {
                 INLINING_OPTION,
                 "-XX:+PerfDisableSharedMem",
                 // A quarter more results a second; journal/scaling.md.
-                offersHugePages() ? "-XX:+UseTransparentHugePages" : "-XX:-UseTransparentHugePages",
-                "-XX:+ExitOnOutOfMemoryError");
+                offersHugePages() ? "-XX:+UseTransparentHugePages" : "-XX:-UseTransparentHugePages");
     }
 
     /** Returns whether the kernel gives huge pages to a process that asks. Otherwise asking is useless, or warns. */

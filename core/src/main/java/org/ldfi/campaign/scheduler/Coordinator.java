@@ -47,6 +47,7 @@ import org.ldfi.campaign.proto.ReportRequest;
 import org.ldfi.campaign.proto.StatusRequest;
 import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.campaign.proto.SubmitRequest;
+import org.ldfi.campaign.state.Campaign;
 import org.ldfi.campaign.state.CampaignStateMachine;
 import org.ldfi.campaign.state.PreparedSearches;
 import org.ldfi.campaign.transfer.ChunkServer;
@@ -81,7 +82,7 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
         this.loop = loop;
         this.chunkLoop = chunkLoop;
         this.options = options;
-        this.state = new CampaignStateMachine(archiveStore);
+        this.state = new CampaignStateMachine(archiveStore, log.needsEndRecords() ? this::releaseSearches : null);
         this.chunkServer = new ChunkServer(this::selectChunks, chunkLoop);
     }
 
@@ -96,6 +97,13 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
                 Timeline.recordEvent("applied", () -> "elapsed_us=" + (loop.getTimeNanos() - startNanos) / 1000);
                 leader.onEntryApplied(parsed, outcomes);
             }
+        }
+    }
+
+    /** Runs under the lock, while an entry is applied. */
+    private void releaseSearches() {
+        if (leader != null) {
+            leader.releaseSearches();
         }
     }
 
@@ -215,11 +223,12 @@ public final class Coordinator implements LogStateMachine, WorkerService, Client
 
     private Optional<List<Supplier<Chunk>>> selectChunks(ChunkRequest request) {
         synchronized (lock) {
-            if (!state.containsPosition(request.getPosition())) {
+            Optional<Campaign> running = state.findRunningCampaign(request.getCampaignId());
+            if (!state.containsPosition(request.getPosition())
+                    || running.filter(Campaign::hasLostSearch).isPresent()) {
                 return Optional.empty();
             }
-            return Optional.of(state.findRunningCampaign(request.getCampaignId())
-                    .map(campaign -> campaign.getBlobs().selectChunks(request))
+            return Optional.of(running.map(campaign -> campaign.getBlobs().selectChunks(request))
                     .orElse(List.of()));
         }
     }

@@ -8,6 +8,8 @@ import org.ldfi.campaign.proto.Command;
 import org.ldfi.campaign.proto.EndPart;
 import org.ldfi.campaign.proto.ExportReply;
 import org.ldfi.campaign.proto.ExportSection;
+import org.ldfi.campaign.proto.StopProposal;
+import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.state.Campaign;
 
 /**
@@ -35,10 +37,24 @@ final class EndRecorder {
     /** Starts the records that are missing, also those whose last attempt failed. */
     void recordEnds() {
         for (Campaign campaign : term.state.getCampaigns()) {
-            if (campaign.isEndPending() && recordingCampaignIds.add(campaign.getId())) {
+            if (campaign.hasUnloggedLoss() && recordingCampaignIds.add(campaign.getId())) {
+                proposeLoss(campaign.getId());
+            } else if (campaign.isEndPending() && recordingCampaignIds.add(campaign.getId())) {
                 proposePart(campaign, campaign.getChangeIndex(), new Cursor(0, 0));
             }
         }
+    }
+
+    private void proposeLoss(long campaignId) {
+        StopProposal.Builder stop = StopProposal.newBuilder()
+                .setCampaignId(campaignId)
+                .setReason(StopReason.STOP_REASON_LIMIT_EXCEEDED)
+                .setDiscardsSearch(true)
+                .setMessage(
+                        "the search exhausted the heap of a coordinator; raise that heap and resume, or narrow the campaign");
+        term.executeAfter(
+                proposer.proposeCommand(Command.newBuilder().setStop(stop)),
+                failure -> recordingCampaignIds.remove(campaignId));
     }
 
     private void proposePart(Campaign campaign, long changeIndex, Cursor start) {
@@ -59,7 +75,10 @@ final class EndRecorder {
             part.setRecord(campaign.toEndRecord());
         }
         term.executeAfter(proposer.proposeCommand(Command.newBuilder().setEndPart(part)), failure -> {
-            if (failure == null && campaign.isEndPending() && campaign.getChangeIndex() == changeIndex) {
+            if (failure == null
+                    && campaign.isEndPending()
+                    && !campaign.hasUnloggedLoss()
+                    && campaign.getChangeIndex() == changeIndex) {
                 proposePart(campaign, changeIndex, next);
             } else {
                 recordingCampaignIds.remove(campaign.getId());

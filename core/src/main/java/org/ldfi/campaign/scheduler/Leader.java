@@ -101,6 +101,11 @@ final class Leader {
         }
     }
 
+    /** Drops the queues of the searches that no campaign has any more. */
+    void releaseSearches() {
+        scheduler.onEntryApplied();
+    }
+
     void stopLeading() {
         term.endTerm();
         scheduler.detachSearches();
@@ -317,8 +322,8 @@ final class Leader {
 
     private void finishDeferredReads() {
         deferredReads.removeIf(read -> term.state.getCampaigns().stream()
-                        .noneMatch(campaign ->
-                                campaign.isEndPending() && read.isRead().test(campaign.getId()))
+                        .noneMatch(campaign -> (campaign.isEndPending() || campaign.hasUnloggedLoss())
+                                && read.isRead().test(campaign.getId()))
                 && read.future().complete(null));
     }
 

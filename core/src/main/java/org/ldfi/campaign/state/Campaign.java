@@ -1,6 +1,7 @@
 package org.ldfi.campaign.state;
 
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.CoverageCodec;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignRecord;
+import org.ldfi.campaign.proto.CampaignRecord.SearchLoss;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.Disposition;
@@ -48,6 +50,9 @@ public final class Campaign {
     private final FailureWitnesses witnesses;
     private final Discoveries discoveries;
     private final Verifications verifications;
+    /** The results of the current entry, which the export does not have yet. */
+    private final List<TaskReport> unexportedReports = new ArrayList<>();
+
     private @Nullable Running running;
     /** The replay of an ended campaign that is about to be resumed. It is a cache, which no snapshot holds. */
     private @Nullable HistoryReplay replay;
@@ -100,6 +105,16 @@ public final class Campaign {
         return record.getIsEndPending();
     }
 
+    /** Returns whether the {@link HeapGuard} has discarded the search. A leader then schedules no task of this campaign. */
+    public boolean hasLostSearch() {
+        return record.getSearchLoss() != SearchLoss.SEARCH_LOSS_NONE;
+    }
+
+    /** Returns whether a leader must log a stop that discards the search, because other coordinators may still have it. */
+    public boolean hasUnloggedLoss() {
+        return record.getSearchLoss() == SearchLoss.SEARCH_LOSS_LOCAL;
+    }
+
     /** Returns the log index of the last event that outdates an end record in progress. */
     public long getChangeIndex() {
         return record.getChangeIndex();
@@ -107,12 +122,7 @@ public final class Campaign {
 
     /** Returns the facts of an ended campaign that have a meaning in every search version. */
     public CampaignRecord toEndRecord() {
-        return record.build().toBuilder()
-                .clearSearchVersion()
-                .clearForeignSearchVersion()
-                .setTargetChecks(targetChecks.toRecord())
-                .setRecordedBytes(getStoredBytes())
-                .build();
+        return getEndRecords().createRecord();
     }
 
     /** Returns the search of a running campaign. Callers may set its task listener, and otherwise only read it. */
@@ -231,7 +241,12 @@ public final class Campaign {
 
     private void restartSearch(Step step, boolean keepsRuns) {
         record.setDiscardedExperimentCount(record.getDiscardedExperimentCount() + discardSearch(keepsRuns));
-        discoveries.clearDiscoveries();
+        if (record.getDiscardedSearchVersion() == step.searchVersion()) {
+            discoveries.invalidateTasks();
+        } else {
+            discoveries.clearDiscoveries();
+        }
+        record.clearDiscardedSearchVersion();
         // The new search gets the whole duration, as it has to confirm every finding again.
         record.clearForeignSearchVersion().setSearchVersion(step.searchVersion());
         record.setOriginMs(step.timeMs()).clearProgress();
@@ -264,9 +279,17 @@ public final class Campaign {
         } else {
             data.extendExperiments(getSearch());
         }
+        unexportedReports.clear();
+    }
+
+    List<TaskReport> getUnexportedReports() {
+        return unexportedReports;
     }
 
     Disposition applyReport(TaskReport report, WorkerIdentity worker, Membership membership, Step step) {
+        if (getEndRecords().hasLoggedLoss()) {
+            return Disposition.DISPOSITION_DISCARDED;
+        }
         if ((step.hasCurrentSearch() || (running != null && step.hasEndRecords()))
                 && report.getDiscoveriesCount() > 0
                 && membership.getState(worker.getWorkerId()) != WorkerState.WORKER_STATE_RETIRED) {
@@ -279,7 +302,7 @@ public final class Campaign {
                     && Verdicts.applyLateDiscoveries(
                             record, reason, discoveries.getCoverage().build())) {
                 record.setEndCount(record.getEndCount() + 1);
-                requireEndRecord(step);
+                getEndRecords().requireRecord(step);
             }
             restartSearchIfDue();
         }
@@ -317,48 +340,19 @@ public final class Campaign {
 
     /** Returns this campaign or, after the last part of another search version's end record, the one that it describes. */
     Campaign applyEndPart(EndPart part, Step step) {
-        if (part.getChangeIndex() < record.getChangeIndex()) {
+        CampaignRecord adopted = getEndRecords().applyPart(part, step);
+        if (adopted == null) {
             return this;
         }
-        if (step.hasCurrentSearch()) {
-            if (part.getIsLast()) {
-                record.clearIsEndPending().setRecordedBytes(part.getRecord().getRecordedBytes());
-                setChangeIndex(step.index());
-            }
-            return this;
-        }
-        if (part.getChangeIndex() > record.getChangeIndex()) {
-            setChangeIndex(part.getChangeIndex());
-        }
-        part.getPagesList().forEach(data::stagePage);
-        if (!part.hasRecord()) {
-            return this;
-        }
-        data.adoptStagedPages();
         running = null;
-        return new Campaign(
-                part.getRecord().toBuilder()
-                        .clearIsEndPending()
-                        .setChangeIndex(step.index())
-                        .build(),
-                data);
-    }
-
-    void applyLeaderStart(Step step) {
-        // The client for which the last leader was replaying may be gone.
-        discardReplay();
-        if (isEndPending()) {
-            requireEndRecord(step);
-        }
-    }
-
-    /** Returns whether the campaign counts as running, by a rule that every search version can follow. */
-    boolean isOpen(Step step) {
-        return step.hasEndRecords() ? isRunning() || isEndPending() : isRunning() && !record.getMayHaveEnded();
+        return new Campaign(adopted, data);
     }
 
     /** A reconstructed result is not final, because only another search restores its failing sets. */
     boolean canResume(CampaignDefinition definition, Step step) {
+        if (getEndRecords().hasLoggedLoss()) {
+            return false;
+        }
         return Verdicts.canResume(record, definition)
                 || (step.hasEndRecords()
                         && record.getStatusBuilder().getIsReconstructed()
@@ -400,8 +394,12 @@ public final class Campaign {
 
     /** Replaces the budgets and the tenant, and continues the campaign if it ended without an answer and can now make progress. */
     void resumeCampaign(CampaignDefinition definition, Step step) {
-        setChangeIndex(step.index());
+        getEndRecords().setChangeIndex(step.index());
         checkVersion(definition);
+        if (getEndRecords().isOpen(step)) {
+            // The worker shares follow from it, also on a coordinator that has not seen the campaign end.
+            summary.setTenant(definition.getTenant());
+        }
         if (canResume(definition, step)) {
             SearchGuard.runGuarded(this, step, () -> continueCampaign(definition, step));
         }
@@ -427,6 +425,9 @@ public final class Campaign {
             summary.clearVerdict().clearStopReason().clearStopMessage();
             // Only the verdict on the largest size ends a campaign, so it must be issued again.
             CompleteSizes.withdrawSizes(record, summary.getMaxFaults() - 1);
+            if (hasLostSearch()) {
+                summary.clearCompleteUpTo();
+            }
             switchSearchVersion(step);
             restartSearchIfDue();
         }
@@ -440,11 +441,6 @@ public final class Campaign {
         if (hasCurrentSearch()) {
             trackCompleteSize(step);
         }
-    }
-
-    /** Returns the size by which an ended campaign is retained, which is equal in every search version. */
-    long getRetainedBytes() {
-        return record.getRecordedBytes() > 0 ? record.getRecordedBytes() : getStoredBytes();
     }
 
     /** Refuses a definition that expects another target version than the results have. */
@@ -474,7 +470,7 @@ public final class Campaign {
     }
 
     private boolean hasCurrentSearch() {
-        return record.getSearchVersion() == SearchVersion.CURRENT;
+        return record.getSearchVersion() == SearchVersion.CURRENT && !hasLostSearch();
     }
 
     long getHistoryVersion() {
@@ -486,10 +482,26 @@ public final class Campaign {
         discardReplay();
         data.reopenSections();
         if (!replays) {
-            record.clearSearchVersion().clearForeignSearchVersion();
+            record.clearSearchVersion().clearForeignSearchVersion().setDiscardedSearchVersion(SearchVersion.CURRENT);
         }
         loadSearch();
         data.extendExperiments(getSearch());
+    }
+
+    /** Replaces a search that has exhausted the heap by one that only counts experiments. {@code releaseSearch} runs in between. */
+    void abandonSearch(Runnable releaseSearch, Step step) {
+        boolean wasRunning = isRunning();
+        running = null;
+        discardReplay();
+        releaseSearch.run();
+        record.setSearchLoss(SearchLoss.SEARCH_LOSS_LOCAL);
+        if (wasRunning) {
+            summary.clearStopReason().clearCompleteUpTo();
+            data.reopenSections();
+            loadSearch();
+            unexportedReports.forEach(report -> getForeignReplay().inheritResult(report, step));
+            finishEntry();
+        }
     }
 
     private void loadSearch() {
@@ -513,6 +525,7 @@ public final class Campaign {
         int discardedCount = data.discardServiceExperiments();
         data.discardHistory(keepsRuns && discardedCount == 0);
         witnesses.clearWitnesses();
+        unexportedReports.clear();
         data.addBudgetChange(record.getMaxExperiments());
         countedTaskIds.clear();
         failedAttempts.removeAllTasks();
@@ -554,22 +567,13 @@ public final class Campaign {
         Verdicts.setVerdict(summary, Verdicts.applyGaps(record.getStatusBuilder(), reason), message);
         record.clearProgress().setEndedAtMs(step.timeMs()).setEndCount(record.getEndCount() + 1);
         failedAttempts.removeAllTasks();
+        unexportedReports.clear();
         running = null;
-        requireEndRecord(step);
+        getEndRecords().requireRecord(step);
     }
 
-    void requireEndRecord(Step step) {
-        record.setIsEndPending(step.hasEndRecords());
-        // Another search version may have ended the campaign at an earlier index, and its record must stay valid.
-        if (step.hasCurrentSearch()) {
-            setChangeIndex(step.index());
-        }
-    }
-
-    /** Makes the parts of earlier end records ineffective. */
-    private void setChangeIndex(long logIndex) {
-        record.setChangeIndex(logIndex);
-        data.discardStagedPages();
+    EndRecords getEndRecords() {
+        return new EndRecords(this, record);
     }
 
     private void fillStatus(CampaignStatus.Builder status, Search search, long timeMs) {

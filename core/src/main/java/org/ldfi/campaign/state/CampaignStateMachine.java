@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ public final class CampaignStateMachine {
     private static final int MAX_LEADER_COUNT = 1000;
 
     private final BlobPool pool;
+    private final HeapGuard heapGuard;
     private final EntryAssembler assembler = new EntryAssembler();
     private final Map<Long, Campaign> campaignsById = new TreeMap<>();
     private final Map<Long, Campaign> runningCampaignsById = new TreeMap<>();
@@ -65,7 +67,13 @@ public final class CampaignStateMachine {
     private long lastCampaignId;
 
     public CampaignStateMachine(ArchiveStore store) {
+        this(store, null);
+    }
+
+    /** @param releaseSearches as for a {@link HeapGuard}, which needs a log with end records */
+    public CampaignStateMachine(ArchiveStore store, @Nullable Runnable releaseSearches) {
         pool = new BlobPool(store);
+        heapGuard = new HeapGuard(releaseSearches);
     }
 
     /**
@@ -87,9 +95,7 @@ public final class CampaignStateMachine {
         }
         timeMs = Math.max(timeMs, whole.getTimeMs());
         Step step = new Step(index, timeMs, whole.getSearchVersion(), whole.getFormatVersion());
-        runningCampaignsById
-                .values()
-                .forEach(campaign -> runIfRunning(campaign, step, () -> campaign.followSearchVersion(step)));
+        runningCampaignsById.values().forEach(campaign -> runIfRunning(campaign, step, campaign::followSearchVersion));
         if (step.hasGroups()) {
             groups.adoptCampaigns(campaignsById.values());
         }
@@ -109,9 +115,12 @@ public final class CampaignStateMachine {
                 enforceRetention(step);
             }
         }
-        WorkerShares shares = new WorkerShares(runningCampaignsById.values());
+        WorkerShares shares = new WorkerShares(campaignsById.values().stream()
+                .filter(campaign ->
+                        campaign.isRunning() || campaign.getEndRecords().isOpen(step))
+                .toList());
         for (Campaign campaign : runningCampaignsById.values()) {
-            runIfRunning(campaign, step, () -> {
+            runIfRunning(campaign, step, ownStep -> {
                 campaign.updateWorkerShare(shares);
                 campaign.finishEntry();
             });
@@ -171,8 +180,11 @@ public final class CampaignStateMachine {
         return groups;
     }
 
+    /** Returns the running campaigns whose search this coordinator has not lost. */
     public Collection<Campaign> getRunningCampaigns() {
-        return Collections.unmodifiableCollection(runningCampaignsById.values());
+        return runningCampaignsById.values().stream()
+                .filter(campaign -> campaign.isRunning() && !campaign.hasLostSearch())
+                .toList();
     }
 
     public Optional<Campaign> findRunningCampaign(long campaignId) {
@@ -284,8 +296,10 @@ public final class CampaignStateMachine {
             case STOP -> applyStop(command.getStop(), step);
             case WORKER_CHANGE -> membership.applyWorkerChange(command.getWorkerChange(), step.timeMs());
             case MEMBERSHIP_CHANGE -> membership.applyRequest(command.getMembershipChange());
-            case REPLAY_CAMPAIGN_ID ->
-                getCampaign(command.getReplayCampaignId()).replayPart(searches);
+            case REPLAY_CAMPAIGN_ID -> {
+                Campaign campaign = getCampaign(command.getReplayCampaignId());
+                heapGuard.runGuarded(campaign, step, ownStep -> campaign.replayPart(searches));
+            }
             case END_PART ->
                 putCampaign(getCampaign(command.getEndPart().getCampaignId()).applyEndPart(command.getEndPart(), step));
             case DELAYED_TASK -> {
@@ -293,7 +307,7 @@ public final class CampaignStateMachine {
                 runIfRunning(
                         campaign,
                         step,
-                        () -> campaign.applyDelay(command.getDelayedTask().getTaskId(), step));
+                        ownStep -> campaign.applyDelay(command.getDelayedTask().getTaskId(), ownStep));
             }
             case KIND_NOT_SET -> {}
         }
@@ -305,16 +319,20 @@ public final class CampaignStateMachine {
         if (campaign == null) {
             return Disposition.DISPOSITION_DISCARDED;
         }
-        Supplier<Disposition> action = () -> campaign.applyReport(report, worker, membership, step);
-        return campaign.isRunning()
-                ? SearchGuard.callGuarded(campaign, step, Disposition.DISPOSITION_DISCARDED, action)
-                : action.get();
+        return heapGuard.callGuarded(campaign, step, ownStep -> {
+            Supplier<Disposition> action = () -> campaign.applyReport(report, worker, membership, ownStep);
+            return campaign.isRunning()
+                    ? SearchGuard.callGuarded(campaign, ownStep, Disposition.DISPOSITION_DISCARDED, action)
+                    : action.get();
+        });
     }
 
-    private static void runIfRunning(Campaign campaign, Step step, Runnable action) {
-        if (campaign.isRunning()) {
-            SearchGuard.runGuarded(campaign, step, action);
-        }
+    private void runIfRunning(Campaign campaign, Step step, Consumer<Step> action) {
+        heapGuard.runGuarded(campaign, step, ownStep -> {
+            if (campaign.isRunning()) {
+                SearchGuard.runGuarded(campaign, ownStep, () -> action.accept(ownStep));
+            }
+        });
     }
 
     private SubmitReply applySubmission(Submission submission, Step step, PreparedSearches searches) {
@@ -340,11 +358,14 @@ public final class CampaignStateMachine {
                     + campaign.getId() + ", which has another target or other search options");
         } else if (groups.requestsResume(request, campaign)) {
             // The releases without end records resumed a campaign beyond the limit.
-            if (step.hasEndRecords() && !campaign.isOpen(step) && campaign.canResume(definition, step)) {
+            if (step.hasEndRecords()
+                    && !campaign.getEndRecords().isOpen(step)
+                    && campaign.canResume(definition, step)) {
                 checkCampaignLimit(step);
             }
             campaign.adoptSearch(searches);
-            campaign.resumeCampaign(definition, step);
+            Campaign resumed = campaign;
+            heapGuard.runGuarded(resumed, step, ownStep -> resumed.resumeCampaign(definition, ownStep));
         } else {
             campaign.checkVersion(definition);
         }
@@ -361,7 +382,10 @@ public final class CampaignStateMachine {
     private void applyStop(StopProposal stop, Step step) {
         Campaign campaign = getCampaign(stop.getCampaignId());
         if (stop.getExtent() == StopExtent.STOP_EXTENT_PART) {
-            runIfRunning(campaign, step, () -> campaign.applyStop(stop, step));
+            runIfRunning(campaign, step, ownStep -> campaign.applyStop(stop, ownStep));
+            if (stop.getDiscardsSearch()) {
+                campaign.getEndRecords().logSearchLoss(step);
+            }
             return;
         }
         CampaignGroup group = groups.getGroup(campaign.getId());
@@ -372,12 +396,12 @@ public final class CampaignStateMachine {
         }
         group.listCampaignIds().stream()
                 .map(this::getCampaign)
-                .forEach(part -> runIfRunning(part, step, () -> part.applyStop(stop, step)));
+                .forEach(part -> runIfRunning(part, step, ownStep -> part.applyStop(stop, ownStep)));
     }
 
     private void checkCampaignLimit(Step step) {
         if (campaignsById.values().stream()
-                        .filter(campaign -> campaign.isOpen(step))
+                        .filter(campaign -> campaign.getEndRecords().isOpen(step))
                         .count()
                 >= MAX_RUNNING_CAMPAIGN_COUNT) {
             campaignsById.values().forEach(Campaign::discardReplay);
@@ -394,7 +418,7 @@ public final class CampaignStateMachine {
     }
 
     private void applyLeaderStart(LeaderStart start, long leaderNonce, Step step) {
-        campaignsById.values().forEach(campaign -> campaign.applyLeaderStart(step));
+        campaignsById.values().forEach(campaign -> campaign.getEndRecords().applyLeaderStart(step));
         if (leaders.stream().noneMatch(leader -> leader.getLeaderNonce() == leaderNonce)) {
             leaders.add(LogPosition.newBuilder()
                     .setLeaderNonce(leaderNonce)
@@ -413,7 +437,7 @@ public final class CampaignStateMachine {
         if (proposal.getMembershipVersion() == membership.getVersion()
                 && membership.getMemberCount() >= membership.getMinWorkers()) {
             Campaign campaign = getCampaign(proposal.getCampaignId());
-            runIfRunning(campaign, step, () -> campaign.applyVerdict(proposal, membership, step));
+            runIfRunning(campaign, step, ownStep -> campaign.applyVerdict(proposal, membership, ownStep));
         }
     }
 

@@ -150,6 +150,14 @@ public final class Discoveries {
                         + record.getDiscardedExperimentCount());
     }
 
+    /** Makes the workers drop their tasks, and outdates the results of those, since a new search gives the ids another meaning. */
+    void invalidateTasks() {
+        addDiscovery(Discovery.newBuilder()
+                .setText("{\"discardedSearch\":true}")
+                .setRestartReason("the search was discarded")
+                .build());
+    }
+
     /** Forgets everything, since the target of another search version may not understand the texts. */
     void clearDiscoveries() {
         discoveries.clear();

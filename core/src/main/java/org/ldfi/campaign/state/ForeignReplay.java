@@ -115,7 +115,8 @@ record ForeignReplay(
             summary.clearCompleteUpTo();
         }
         ReconstructedResult result = deriveResult();
-        result.fillStatus(record.getStatusBuilder());
+        result.fillStatus(
+                record.getStatusBuilder(), record.getSearchLoss() != CampaignRecord.SearchLoss.SEARCH_LOSS_NONE);
         InheritedFindings.fillStatus(
                 record.getStatusBuilder(), record, summary.hasCompleteUpTo() ? summary.getCompleteUpTo() : -1);
         if (!canRestoreFindings()) {

@@ -43,6 +43,10 @@ final class ReconstructedResult {
             + " findings are restored from its experiments, but its lineage and its other failing sets are not;"
             + " resume it to search again";
 
+    private static final String LOST_SEARCH_NOTICE = "a coordinator has discarded the search of this campaign; its"
+            + " findings are restored from its experiments, but its lineage and its other failing sets are not;"
+            + " resume it to search again";
+
     private final Map<Request, Integer> requestIndexes = new HashMap<>();
     private final List<CountedExperiment> failures;
     private final List<Finding> findings;
@@ -175,14 +179,14 @@ final class ReconstructedResult {
                 || failures.stream().allMatch(run -> run.experiment().faults().size() > size);
     }
 
-    void fillStatus(CampaignStatus.Builder status) {
+    void fillStatus(CampaignStatus.Builder status, boolean isSearchLost) {
         // The other notices of the search describe a strategy that has not run.
         List<String> notices = new ArrayList<>(status.getNoticesList());
         notices.removeAll(search.getNotices());
         status.setIsReconstructed(!isComplete)
                 .clearPromises()
                 .clearNotices()
-                .addAllNotices(isComplete ? List.of() : List.of(NOTICE))
+                .addAllNotices(isComplete ? List.of() : List.of(isSearchLost ? LOST_SEARCH_NOTICE : NOTICE))
                 .addAllNotices(search.getRunNotices())
                 .addAllNotices(notices);
         findings.forEach(

@@ -70,7 +70,7 @@ final class ReportHandler {
             if (refusal != null) {
                 return refusal;
             }
-            if (step.hasCurrentSearch()
+            if ((step.hasCurrentSearch() || step.isSearchLost())
                     && isFirstFailureOfTask(report)
                     && !witnesses.acceptFailure(
                             TaskReports.decodeRun(report).experiment(), worker, membership, step.timeMs())) {
@@ -122,6 +122,9 @@ final class ReportHandler {
         Search search = campaign.getSearch();
         if (!step.hasCurrentSearch()) {
             return inheritResult(report, step);
+        }
+        if (result.hasRan()) {
+            campaign.getUnexportedReports().add(report);
         }
         Search.Effect effect = search.applyResult(ResultPayloads.decodeResult(result, report.getIsCompressed()));
         boolean isFirst = !countedTaskIds.get((int) result.getTaskId());
@@ -229,7 +232,7 @@ final class ReportHandler {
             return classifyCopy(report);
         }
         record.setEndCount(record.getEndCount() + 1);
-        campaign.requireEndRecord(step);
+        campaign.getEndRecords().requireRecord(step);
         return Disposition.DISPOSITION_CONFLICT;
     }
 }

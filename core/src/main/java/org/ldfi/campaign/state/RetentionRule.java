@@ -31,8 +31,9 @@ final class RetentionRule {
         long newerCount = 0;
         long byteCount = 0;
         for (EndedGroup group : newestFirst) {
-            byteCount +=
-                    group.parts().stream().mapToLong(Campaign::getRetainedBytes).sum();
+            byteCount += group.parts().stream()
+                    .mapToLong(part -> part.getEndRecords().getRetainedBytes())
+                    .sum();
             if ((newerCount >= retention.getMaxCampaignCount() || byteCount > retention.getMaxBytes())
                     && timeMs - group.endedAtMs() > retention.getMinAgeMs()) {
                 expired.addAll(group.parts());

@@ -46,7 +46,14 @@ final class StateSnapshot implements LogStateMachine.Snapshot {
         if (formatVersion < CampaignStateMachine.FORMAT_VERSION) {
             data.upgradeDefinition();
         }
-        return new Campaign(record, data);
+        try {
+            return new Campaign(record, data);
+        } catch (OutOfMemoryError error) {
+            // The replay of the history does not fit; see HeapGuard.
+            CampaignRecord.Builder lost = record.toBuilder().setSearchLoss(CampaignRecord.SearchLoss.SEARCH_LOSS_LOCAL);
+            lost.getStatusBuilder().getSummaryBuilder().clearCompleteUpTo();
+            return new Campaign(lost.build(), data);
+        }
     }
 
     static <T> T readMessage(Parser<T> parser, InputStream input) throws IOException {

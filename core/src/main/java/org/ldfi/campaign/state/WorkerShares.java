@@ -10,8 +10,9 @@ public final class WorkerShares {
     /** For each level, the running campaigns that have it or a higher one. */
     private final int[] campaignCounts = new int[LEVEL_COUNT];
 
-    WorkerShares(Collection<Campaign> runningCampaigns) {
-        for (Campaign campaign : runningCampaigns) {
+    /** @param openCampaigns those without an end record, which are equal on a coordinator that has lost the search of one */
+    WorkerShares(Collection<Campaign> openCampaigns) {
+        for (Campaign campaign : openCampaigns) {
             for (int level = getLevel(campaign.getTenant().getPriority()); level >= 0; level--) {
                 campaignCounts[level]++;
             }

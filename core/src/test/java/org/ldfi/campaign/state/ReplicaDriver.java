@@ -116,7 +116,9 @@ final class ReplicaDriver {
             TaskReport.Builder report = ResultPayloads.encodeReport(
                             TaskExecutor.executeTask(worker, () -> targetsById.get(campaignId), task, 0))
                     .setCampaignId(campaignId)
-                    .setTaskId(task.id());
+                    .setTaskId(task.id())
+                    .setDiscoveryCount(
+                            campaign.getDiscoveries().listDiscoveries(0).size());
             if (task instanceof Task.Run run) {
                 report.setRun(SolverCodec.encodeRun(run).toByteString());
             }

@@ -4,15 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.lang.reflect.Field;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.ldfi.campaign.Meshes;
@@ -26,7 +23,6 @@ import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.model.Target;
 import org.ldfi.solver.FailingSetCodec;
 import org.ldfi.solver.SearchOptions;
-import org.ldfi.solver.Strategy;
 import org.ldfi.solver.proto.TaskResultMessage;
 
 class SearchGuardTest {
@@ -120,7 +116,7 @@ class SearchGuardTest {
         long failingId = driver.submitCampaign("failing", OPTIONS, TARGET, 1_000);
         for (CampaignStateMachine replica : driver.replicas) {
             int[] callCount = {0};
-            interceptStrategy(replica.getCampaign(failingId), method -> {
+            StrategyInterceptor.interceptStrategy(replica.getCampaign(failingId), method -> {
                 if (callIndex == Integer.MAX_VALUE && replica.equals(driver.replicas.get(0))) {
                     callIndexesByStack
                             .computeIfAbsent(List.of(new Throwable().getStackTrace()), stack -> new ArrayList<>())
@@ -143,29 +139,6 @@ class SearchGuardTest {
         }
         driver.finishCampaign(otherId);
         return driver;
-    }
-
-    /** Passes the name of each method that the search calls on its strategy to {@code interceptor} first. */
-    private static void interceptStrategy(Campaign campaign, Consumer<String> interceptor)
-            throws ReflectiveOperationException {
-        Object host = findField(campaign.getSearch(), "host").get(campaign.getSearch());
-        Field field = findField(host, "strategy");
-        Object strategy = field.get(host);
-        field.set(
-                host,
-                Proxy.newProxyInstance(
-                        Strategy.class.getClassLoader(),
-                        new Class<?>[] {Strategy.class},
-                        (proxy, method, arguments) -> {
-                            interceptor.accept(method.getName());
-                            return method.invoke(strategy, arguments);
-                        }));
-    }
-
-    private static Field findField(Object owner, String name) throws NoSuchFieldException {
-        Field field = owner.getClass().getDeclaredField(name);
-        field.setAccessible(true);
-        return field;
     }
 
     private static List<Object> describeAnswer(Campaign campaign) {

@@ -1,0 +1,105 @@
+package org.ldfi.campaign.state;
+
+import org.jspecify.annotations.Nullable;
+import org.ldfi.campaign.proto.CampaignRecord;
+import org.ldfi.campaign.proto.CampaignRecord.SearchLoss;
+import org.ldfi.campaign.proto.EndPart;
+
+/** Decides when one {@link Campaign} needs an end record, which parts belong to it, and whether this coordinator adopts it. */
+record EndRecords(Campaign campaign, CampaignRecord.Builder record) {
+    CampaignRecord createRecord() {
+        CampaignRecord.Builder end = record.build().toBuilder()
+                .clearSearchVersion()
+                .clearForeignSearchVersion()
+                .setTargetChecks(campaign.getTargetChecks().toRecord())
+                .setRecordedBytes(campaign.getStoredBytes());
+        if (end.getDiscardedSearchVersion() != 0) {
+            end.setDiscoveries(campaign.getDiscoveries().toRecord());
+        }
+        return end.build();
+    }
+
+    /** Returns the size by which an ended campaign is retained, which is equal in every search version. */
+    long getRetainedBytes() {
+        return record.getRecordedBytes() > 0 ? record.getRecordedBytes() : campaign.getStoredBytes();
+    }
+
+    /** Returns whether the campaign counts as running, by a rule that every search version can follow. */
+    boolean isOpen(Step step) {
+        // Only a coordinator with the history sees a late result reopen an end that has been recorded.
+        return step.hasEndRecords()
+                ? campaign.isRunning() || (campaign.isEndPending() && record.getRecordedBytes() == 0)
+                : campaign.isRunning() && !record.getMayHaveEnded();
+    }
+
+    void requireRecord(Step step) {
+        record.setIsEndPending(step.hasEndRecords());
+        // Another search version may have ended the campaign at an earlier index, and its record must stay valid.
+        if (step.hasCurrentSearch()) {
+            setChangeIndex(step.index());
+        }
+    }
+
+    /** Makes the parts of earlier end records ineffective. */
+    void setChangeIndex(long logIndex) {
+        record.setChangeIndex(logIndex);
+        campaign.getData().discardStagedPages();
+    }
+
+    void applyLeaderStart(Step step) {
+        // The client for which the last leader was replaying may be gone.
+        campaign.discardReplay();
+        if (campaign.isEndPending()) {
+            requireRecord(campaign.hasUnloggedLoss() ? step.withoutSearch() : step);
+        }
+    }
+
+    /** Follows the stop that discards the search. The coordinators may differ until each has adopted the next end record. */
+    void logSearchLoss(Step step) {
+        record.setSearchLoss(SearchLoss.SEARCH_LOSS_LOGGED)
+                .setDiscardedSearchVersion(step.searchVersion())
+                .setIsEndPending(true);
+        campaign.discardReplay();
+        setChangeIndex(step.index());
+    }
+
+    boolean hasLoggedLoss() {
+        return record.getSearchLoss() == SearchLoss.SEARCH_LOSS_LOGGED;
+    }
+
+    /** Returns the record that replaces the campaign's, if {@code part} completes one that this coordinator could not have derived. */
+    @Nullable
+    CampaignRecord applyPart(EndPart part, Step step) {
+        if (part.getChangeIndex() < record.getChangeIndex()) {
+            return null;
+        }
+        if (step.hasCurrentSearch() && !campaign.hasLostSearch()) {
+            if (part.getIsLast()) {
+                record.clearIsEndPending().setRecordedBytes(part.getRecord().getRecordedBytes());
+                setChangeIndex(step.index());
+            }
+            return null;
+        }
+        if (part.getChangeIndex() > record.getChangeIndex()) {
+            setChangeIndex(part.getChangeIndex());
+        }
+        part.getPagesList().forEach(campaign.getData()::stagePage);
+        return part.hasRecord() ? adoptRecord(part.getRecord(), step) : null;
+    }
+
+    private CampaignRecord adoptRecord(CampaignRecord end, Step step) {
+        campaign.getData().adoptStagedPages();
+        // A leader that adopts its own record still refers to the replaced campaign.
+        record.clearIsEndPending();
+        CampaignRecord.Builder adopted =
+                end.toBuilder().clearIsEndPending().clearSearchLoss().setChangeIndex(step.index());
+        if (campaign.hasUnloggedLoss() && adopted.getDiscardedSearchVersion() == 0) {
+            // The other coordinators still have the history, and a resume continues it.
+            adopted.setSearchLoss(SearchLoss.SEARCH_LOSS_LOCAL)
+                    .setForeignSearchVersion(step.searchVersion())
+                    .setDiscoveries(campaign.getDiscoveries().toRecord())
+                    .setInheritedExperimentCount(campaign.getData().getExperimentCount());
+        }
+        return adopted.build();
+    }
+}

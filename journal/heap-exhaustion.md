@@ -1,0 +1,44 @@
+# A search that exhausts a coordinator's heap
+
+## The problem
+
+Every coordinator applies every entry, so an entry that exhausted the heap ended all of them, and again at each start. An exception ends only its campaign,
+because every replica throws it at the same entry. An `OutOfMemoryError` is not deterministic: it can hit one replica, or two at different entries.
+
+## Options
+
+| option | judgement |
+| --- | --- |
+| Limit the bytes that an entry allocates | Not built. The compiler removes allocations differently on each replica, and allocation is not retention. |
+| Record the running campaign in a file, and skip it after two exits | Not built. Every coordinator still exits, and a kill looks the same as the error. |
+| End the campaign locally, as for an exception | Not built. A follower that did so and later leads would drop the results that the healthy leader has acknowledged since. |
+| A later entry that cancels the campaign as of the failed one | Not built. The replicas that had applied it would have to roll back. |
+| Follow the campaign without a search, as for another search version | Chosen. That mode exists, keeps every experiment and finding, and adopts the leader's end record. |
+
+## The design
+
+`HeapGuard` catches the error, drops the search, and marks the loss as *local*. The mark is in the snapshot. A follower then changes nothing for the others: it adopts their end record,
+and the campaign gets its full answer. A leader with the mark schedules no task and answers no read of that campaign. It logs a stop with `discards_search`. From that entry on, every replica
+ignores the campaign's reports and resumes until an end record arrives, and all adopt that record, including its author. So all are equal again, whichever of them failed and when.
+
+Other campaigns must not notice that replicas differ meanwhile. Their worker shares counted the running campaigns, and a replica without the search does not see a campaign end. The shares and the
+limit of 100 now count the campaigns without an end record.
+
+A resume starts a new search, whose task ids have another meaning. A restart discovery outdates what workers still hold. The fallback of `SearchGuard` had lacked that too.
+
+Coordinators no longer run with `-XX:+ExitOnOutOfMemoryError`. An error in the scheduler or in Ratis restarts the replica within its process, and one that ends a thread or a gRPC channel halts the process.
+The embedded mode passes the error on: its workers share the heap, and a resume with a larger one keeps the lineage.
+
+## What the tests found
+
+`HeapExhaustionTest` fails the search on a random subset of the coordinators, and then kills leaders, cancels and resumes. It passed 150 seeds. At first a leader that had adopted its own record
+kept logging it, because it held the replaced campaign object.
+
+**Wrong guess: the guard makes the limit on `--confirm N` unnecessary.** Without that limit, three coordinators with `--memory-mib 900` and 8 million selected sets, on three busy cores, collected garbage for over 80 s in one entry
+before any error. The campaign then ended with `limit-exceeded`, 161 experiments and 3 findings, but one coordinator exited, because the error had also hit the thread of its log. So a selection that cannot fit throws the error itself, at one set for each KiB of the heap.
+
+## What stays
+
+- A cause that nobody has found stalls the cluster until the collector gives up, and can still end a coordinator through another thread. And the campaign whose entry fails need not be the one that filled the heap.
+- The campaign keeps only one failing set for each finding.
+- A follower with the mark does not see a late result retract a recorded end. A resume that is logged before the new end record gives other campaigns different worker shares there.
