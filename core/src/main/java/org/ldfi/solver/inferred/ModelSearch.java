@@ -16,6 +16,7 @@ import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.StrategyContext;
 import org.ldfi.solver.Task;
 import org.ldfi.solver.TaskListener;
+import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.inferred.learn.ModelTarget;
 import org.ldfi.solver.inferred.proto.Delta;
 import org.ldfi.solver.inferred.proto.FailingSets;
@@ -27,10 +28,11 @@ import org.ldfi.solver.proto.TaskResultMessage;
 final class ModelSearch implements TaskListener {
     private static final int AUDIT_COUNT = 10;
 
-    /** A worker returns the sets with their causes in one result, whose limit of 64 MiB holds fewer than these. */
-    private static final int MAX_SET_COUNT = 1_000_000;
+    /** A worker returns the sets with their causes in one result, which has this limit. */
+    private static final long MAX_RESULT_BYTES = 64 << 20;
 
-    private static final int MAX_NODE_COUNT = 4 * MAX_SET_COUNT;
+    /** The tag and the length of an entry, or of a fault id in it. */
+    private static final int FIELD_HEADER_BYTES = 2;
 
     private final StrategyContext context;
     private final int planNumber;
@@ -110,11 +112,9 @@ final class ModelSearch implements TaskListener {
     /** Cancels the remaining jobs, and returns the model's failing sets. */
     FailingSets finishSearch() {
         new ArrayList<>(search.getOpenTasks()).forEach(this::onTaskClosed);
-        if (search.getProgress().failingSetNodeCount() > MAX_NODE_COUNT
-                || search.getFailingSets().countSets() > MAX_SET_COUNT) {
-            throw new LimitExceededException(
-                    "the inferred model has too many failing sets to list them one by one; the limit is "
-                            + MAX_SET_COUNT + "; lower --max-faults, or narrow the scope");
+        if (computeMinResultBytes(search.getFailingSets()) > MAX_RESULT_BYTES) {
+            throw new LimitExceededException("the failing sets of the inferred model take more than " + MAX_RESULT_BYTES
+                    + " bytes, which is the limit of one result; lower --max-faults, or narrow the scope");
         }
         FailingSets.Builder sets = FailingSets.newBuilder();
         Interner<BitSet> scopes = new Interner<>();
@@ -124,5 +124,19 @@ final class ModelSearch implements TaskListener {
                         .setScope(scopes.internValue(set.requests())));
         scopes.getValues().forEach(scope -> sets.addScopes(SolverCodec.encodeBitSet(scope)));
         return sets.build();
+    }
+
+    /** Returns a lower bound on the size of a result that lists each of {@code sets} once. It lists none itself. */
+    static double computeMinResultBytes(FailingSetDiagram sets) {
+        int idBytes = FIELD_HEADER_BYTES
+                + sets.getFaults().stream()
+                        .mapToInt(fault -> fault.getId().length())
+                        .min()
+                        .orElse(0);
+        double[] byteCount = {0};
+        sets.withoutRequests()
+                .countSets(
+                        (label, size, count) -> byteCount[0] += (double) count * (FIELD_HEADER_BYTES + size * idBytes));
+        return byteCount[0];
     }
 }
