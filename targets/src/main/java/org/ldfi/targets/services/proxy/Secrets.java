@@ -1,12 +1,16 @@
 package org.ldfi.targets.services.proxy;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ldfi.model.Credentials;
 
@@ -41,8 +45,37 @@ public final class Secrets {
                 Stream.of(value.split("\\s+")).filter(word -> word.length() >= EncodedValuePattern.MIN_DISTINCT_LENGTH);
         Stream.concat(Stream.of(value.strip()), words)
                 .filter(text -> !text.isEmpty())
-                .forEach(text -> SECRETS_BY_TEXT.computeIfAbsent(
-                        text, key -> new Secret(new EncodedValuePattern(text), "${env." + variableName + "}")));
+                .forEach(text -> {
+                    putSecret(text, "${env." + variableName + "}");
+                    streamTransformedTexts(text)
+                            .forEach(form -> putSecret(form, "${encoded.env." + variableName + "}"));
+                });
+    }
+
+    private static void putSecret(String text, String placeholder) {
+        SECRETS_BY_TEXT.computeIfAbsent(text, key -> new Secret(new EncodedValuePattern(text), placeholder));
+    }
+
+    /** Streams {@code text} in hexadecimal and in both alphabets of Base64. The forms of a short one would also occur by chance. */
+    private static Stream<String> streamTransformedTexts(String text) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        if (bytes.length < EncodedValuePattern.MIN_DISTINCT_LENGTH) {
+            return Stream.empty();
+        }
+        return Stream.concat(
+                Stream.of(
+                        HexFormat.of().formatHex(bytes),
+                        HexFormat.of().withUpperCase().formatHex(bytes)),
+                Stream.of(Base64.getEncoder(), Base64.getUrlEncoder())
+                        .flatMap(encoder ->
+                                IntStream.range(0, 3).mapToObj(offset -> encodeAtOffset(bytes, offset, encoder))));
+    }
+
+    /** Returns the characters that depend only on {@code bytes}, if they start at {@code offset} in a longer text such as {@code user:password}. */
+    private static String encodeAtOffset(byte[] bytes, int offset, Base64.Encoder encoder) {
+        byte[] shifted = new byte[offset + bytes.length];
+        System.arraycopy(bytes, 0, shifted, offset, bytes.length);
+        return encoder.encodeToString(shifted).substring((4 * offset + 2) / 3, 4 * shifted.length / 3);
     }
 
     /** Masks {@code value} from now on, if the {@code name} under which a step saves it, or its JSON {@code pointer}, names a credential. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -21,6 +23,26 @@ class SecretsTest {
                 .isEqualTo("{\"accessToken\": \"***\", \"order\": \"17\", \"password\":\"***");
         assertThat(Secrets.maskCredentials("/pay?api_key=k1&amount=3 eyJhbGci.eyJzdWIi.c2ln"))
                 .isEqualTo("/pay?api_key=***&amount=3 ***");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "a:", "ab:", "abc:", "billing:"})
+    void valueIsMaskedInBase64AndHexadecimalAfterAnyPrefix(String prefix) {
+        Secrets.addSecret("BASIC", "k?>w~9é-orchard");
+        for (String suffix : List.of("", "\n", ":1")) {
+            byte[] bytes = (prefix + "k?>w~9é-orchard" + suffix).getBytes(StandardCharsets.UTF_8);
+            for (String form : List.of(
+                    Base64.getEncoder().encodeToString(bytes),
+                    URLEncoder.encode(Base64.getEncoder().encodeToString(bytes), StandardCharsets.UTF_8),
+                    Base64.getUrlEncoder().withoutPadding().encodeToString(bytes),
+                    HexFormat.of().formatHex(bytes))) {
+                String masked = Secrets.maskSecrets(form);
+
+                assertThat(masked).contains("${encoded.env.BASIC}");
+                assertThat(masked.replace("${encoded.env.BASIC}", "").replaceAll("=|%3D", ""))
+                        .hasSizeLessThanOrEqualTo(2 * (prefix + suffix).length() + 3);
+            }
+        }
     }
 
     @Test
