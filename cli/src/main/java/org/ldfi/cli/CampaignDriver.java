@@ -29,6 +29,7 @@ import org.ldfi.campaign.proto.SubmitReply;
 import org.ldfi.model.CapacityException;
 import org.ldfi.model.InputException;
 import org.ldfi.report.compare.WarmStart;
+import org.ldfi.report.store.UnfinishedRun;
 import org.ldfi.report.text.Formats;
 import org.ldfi.solver.SolverCodec;
 
@@ -140,7 +141,7 @@ final class CampaignDriver {
     /**
      * Returns when every part is exported, or the deadline or a cancellation has kept the others from starting.
      *
-     * @throws UnavailableException if an outage has lasted until the deadline; {@link #recordOutage} then stores what is known
+     * @throws UnavailableException if an outage has lasted until the deadline; {@link #publishOutage} then stores what is known
      */
     void runParts() {
         try (display) {
@@ -197,7 +198,7 @@ final class CampaignDriver {
         }
     }
 
-    private void repeatUntilAnswered(Runnable step) {
+    void repeatUntilAnswered(Runnable step) {
         while (true) {
             try {
                 step.run();
@@ -408,13 +409,21 @@ final class CampaignDriver {
         }
     }
 
-    /** Stores the last status of each running part as its result, with {@code message} as the cause and the remedy. */
-    void recordOutage(String message) {
+    /** Publishes the last status of each running part as its result, with {@code message} as the cause and the remedy. Returns the exit code. */
+    int publishOutage(String message, PrintWriter out) {
+        Optional<UnfinishedRun> earlierRun = UnfinishedRun.find(output.getPath())
+                .filter(run -> run.resultLocation() == UnfinishedRun.ResultLocation.CLUSTER_LOG
+                        && exportedReasonsByIndex.isEmpty()
+                        && runningParts.values().stream().allMatch(part -> part.status == null));
         output.storeInputs();
         if (runningParts.isEmpty() && queue.size() > 0) {
             takeNextPart();
         }
         recordStop(StopReason.STOP_REASON_CLUSTER_UNAVAILABLE, message);
+        int exitCode = output.publishResult(out);
+        // This command has read nothing, so the results of the interrupted one are still only on the cluster.
+        earlierRun.ifPresent(run -> run.write(output.getPath()));
+        return exitCode;
     }
 
     private void recordStop(StopReason reason, String message) {

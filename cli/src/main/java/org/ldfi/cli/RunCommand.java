@@ -41,6 +41,7 @@ final class RunCommand extends Subcommand {
         RunDeadline deadline = submissionOptions.startClock();
         deadline.limitWrites(getOut());
         deadline.limitWrites(getErr());
+        deadline.limitFileCalls(getErr());
         WarmUp.initializeProtobuf();
         try {
             return clusterDirectory == null ? runEmbedded(deadline) : runOnCluster(clusterDirectory, deadline);
@@ -85,7 +86,7 @@ final class RunCommand extends Subcommand {
             AtomicReference<@Nullable UnavailableException> earlyFailure = new AtomicReference<>();
             CampaignPlan newPlan = submissionOptions.createClusterPlan(
                     cluster,
-                    () -> findClusterStatus(cluster, earlyFailure::set),
+                    () -> findClusterStatus(cluster, deadline, earlyFailure::set),
                     outputOptions.getReportOptions().getBaselinePath(),
                     getErr());
             try (CampaignOutput output =
@@ -115,14 +116,15 @@ final class RunCommand extends Subcommand {
                     if (failure != null) {
                         throw failure;
                     }
-                    cluster.checkResumable(first, "--output");
+                    driver.repeatUntilAnswered(() -> cluster.checkResumable(first, "--output"));
                     driver.runParts();
                 } catch (UnavailableException e) {
                     if (output.isComplete()) {
                         throw e;
                     }
-                    driver.recordOutage(
-                            OutageResult.describeOutage(e, cluster.findLeaderName(), directory, output.getPath()));
+                    return driver.publishOutage(
+                            OutageResult.describeOutage(e, cluster.findLeaderName(), directory, output.getPath()),
+                            getOut());
                 }
                 return output.publishResult(getOut());
             }
@@ -130,10 +132,11 @@ final class RunCommand extends Subcommand {
     }
 
     /** Lets the plan be completed without a cluster, so that the output directory can name the outage. */
-    private static @Nullable ClusterStatus findClusterStatus(
-            ClusterConnection cluster, Consumer<UnavailableException> onFailure) {
+    private @Nullable ClusterStatus findClusterStatus(
+            ClusterConnection cluster, RunDeadline deadline, Consumer<UnavailableException> onFailure) {
         try {
-            return cluster.getClient().getClusterStatus();
+            return deadline.repeatFirstCall(
+                    cluster.getClient()::getClusterStatus, () -> !cluster.hasEpochChanged(), getErr());
         } catch (UnavailableException e) {
             onFailure.accept(e);
             return null;

@@ -4,12 +4,16 @@ import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.time.Duration;
+import java.util.Timer;
+import java.util.TimerTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.UnavailableException;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
 
@@ -36,6 +40,8 @@ final class RunDeadline {
     /** Uniting, storing and reporting failing sets took 1,400 ns for each node of their diagrams, on a busy machine. */
     private static final long EXPORT_NANOS_PER_NODE = 2_000;
 
+    private static final long HUNG_TIME_MS = HungFileWatch.HUNG_POLL_COUNT * HungFileWatch.POLL_INTERVAL_MS;
+
     private final LongSupplier elapsedMs;
     private final long durationMs;
     private final long reserveMs;
@@ -52,11 +58,57 @@ final class RunDeadline {
 
     /** Counts from the start of the JVM if the launcher started it for this command, and otherwise from now. */
     static RunDeadline startClock(long durationMs) {
-        boolean countsStartup = durationMs > 0 && System.getProperty("ldfi.launcher") != null;
-        long startupMs = countsStartup ? ManagementFactory.getRuntimeMXBean().getUptime() : 0;
+        long startupMs = durationMs > 0 && hasOwnProcess()
+                ? ManagementFactory.getRuntimeMXBean().getUptime()
+                : 0;
         long startNanos = System.nanoTime();
         return new RunDeadline(
                 durationMs, () -> startupMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    }
+
+    private static boolean hasOwnProcess() {
+        return System.getProperty("ldfi.launcher") != null;
+    }
+
+    /** Repeats the command's first {@code call} to a cluster until the search must end. Without a duration it is made once. */
+    <T> T repeatFirstCall(Supplier<T> call, BooleanSupplier canRecover, PrintWriter err) {
+        while (true) {
+            try {
+                return call.get();
+            } catch (UnavailableException e) {
+                if (durationMs == UNLIMITED_MS || isExpired() || !canRecover.getAsBoolean()) {
+                    throw e;
+                }
+                err.println("Still waiting for the cluster: " + e.getMessage());
+            }
+        }
+    }
+
+    /**
+     * Halts the process if a call of the file system hangs at the end of the duration, or later. That is as safe as a kill, whereas
+     * the shutdown hooks may need the same disk.
+     */
+    void limitFileCalls(PrintWriter err) {
+        if (durationMs == UNLIMITED_MS || !hasOwnProcess()) {
+            return;
+        }
+        HungFileWatch watch = new HungFileWatch();
+        TimerTask check = new TimerTask() {
+            @Override
+            public void run() {
+                if (watch.pollThreads() && elapsedMs.getAsLong() >= durationMs) {
+                    err.println(
+                            "ldfi: --max-duration has ended, and the disk has not answered for " + HUNG_TIME_MS / 1000
+                                    + " s; the saved results stay, so repeat the command once the disk answers");
+                    Runtime.getRuntime().halt(ExitCode.INTERNAL_ERROR);
+                }
+            }
+        };
+        new Timer("file-watch", true)
+                .schedule(
+                        check,
+                        Math.max(0, durationMs - HUNG_TIME_MS - elapsedMs.getAsLong()),
+                        HungFileWatch.POLL_INTERVAL_MS);
     }
 
     /** Returns whether the search must end. */

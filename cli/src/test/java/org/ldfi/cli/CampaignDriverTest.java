@@ -153,7 +153,7 @@ class CampaignDriverTest {
                 try {
                     driver.runParts();
                 } catch (UnavailableException e) {
-                    driver.recordOutage("no leader");
+                    return driver.publishOutage("no leader", DISCARDED);
                 }
                 return campaignOutput.publishResult(DISCARDED);
             }
@@ -315,6 +315,29 @@ class CampaignDriverTest {
 
         assertThat(output.resolve("result.json")).hasContent(result);
         assertThat(output.resolve("report.html")).isNotEmptyFile();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--scope=instances", "--flow=play --scope=instances"})
+    void retryInAnOutageKeepsTheLocationOfTheInterruptedRun(String options) {
+        assertThatThrownBy(() -> runCampaign(
+                        (request, call) -> {
+                            if (request instanceof SubmitRequest) {
+                                return call.get();
+                            }
+                            throw new KillException();
+                        },
+                        options.split(" ")))
+                .isInstanceOf(KillException.class);
+        UnfinishedRun interrupted = UnfinishedRun.find(output).orElseThrow();
+        elapsedMs.set(DURATION_MS);
+
+        int exitCode = runCampaign(
+                (request, call) -> CompletableFuture.failedFuture(new UnavailableException("no leader")),
+                options.split(" "));
+
+        assertThat(exitCode).isEqualTo(ExitCode.INCOMPLETE);
+        assertThat(UnfinishedRun.find(output)).contains(interrupted);
     }
 
     @Test

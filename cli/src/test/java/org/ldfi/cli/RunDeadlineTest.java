@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.channels.Pipe;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.campaign.UnavailableException;
 
 class RunDeadlineTest {
     private long elapsedMs;
@@ -124,5 +126,27 @@ class RunDeadlineTest {
     @Test
     void aDurationOfZeroNeverExpires() {
         assertThat(new RunDeadline(0, () -> Long.MAX_VALUE / 4).isExpired()).isFalse();
+    }
+
+    @Test
+    void firstCallIsRepeatedThroughAnOutageUntilTheSearchMustEnd() {
+        assertThat(callThroughOutage(600_000, 300_000)).isEqualTo(300_000);
+        assertThatThrownBy(() -> callThroughOutage(600_000, 700_000)).isInstanceOf(UnavailableException.class);
+        assertThatThrownBy(() -> callThroughOutage(0, 40_000)).isInstanceOf(UnavailableException.class);
+    }
+
+    /** Returns the time of the answer, if each call takes 20 s. */
+    private static long callThroughOutage(long durationMs, long outageMs) {
+        AtomicLong timeMs = new AtomicLong();
+        return new RunDeadline(durationMs, timeMs::get)
+                .repeatFirstCall(
+                        () -> {
+                            if (timeMs.addAndGet(20_000) < outageMs) {
+                                throw new UnavailableException("no leader");
+                            }
+                            return timeMs.get();
+                        },
+                        () -> true,
+                        new PrintWriter(Writer.nullWriter()));
     }
 }
