@@ -16,6 +16,4 @@ An independent model tester found eight wrong decisions in the new `FindingJudge
 **Rejected:** one rule that makes every unpinned count of a sampled request unproven. A pin holds at most 64 runs, or 16, and which ones a night runs depends on
 its workers, so an unchanged system could exit with 3. It would also have missed the masked word, whose template matches no count.
 
-**What stays.** A lock file of 0.6.0 does not name the requests that passed, so the first row applies only after a new `ldfi accept`.
-
-**Tests:** `PinnedCountsTest`, one for each row, and an expected failure for what stays.
+**Tests:** `PinnedCountsTest`, one for each row. [former-pin-covers-passed-request.md](former-pin-covers-passed-request.md) has the first row for a lock file of 0.6.0.

@@ -21,3 +21,6 @@ without their faults, and a run whose faulted calls all recover.
 **A result before the faults.** On a deterministic target without structure, a call that ended before its faulted siblings began has the result of the run without faults, and
 is no origin (`AcceptanceScopeTest.resultOfEveryRunIsNoOriginAfterARecoveredFault`). A later one has the trace of a call that fails only after a failover, so it needs that run
 itself; `resultOfEveryRunIsNoOriginIfItFollowsARecoveredFault` is expected to fail. Real services keep the old rule, since concurrent calls would swap their ids.
+
+**Why no rule on one trace can close it.** Take a client whose cache answers `hit` in every run, and one whose cache answers `hit` only after a failover and thereby fails the request. Under the failover both give the same trace. The first must not blame the cache, and
+the second must. So the cause needs the run without faults of the same seed and request. A replay, a rerun and `inject` judge a single run, and must give the id that the campaign gave. Each would need that second run, and every such finding a new id. That was not built.

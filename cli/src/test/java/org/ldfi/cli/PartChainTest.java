@@ -145,6 +145,30 @@ class PartChainTest {
     }
 
     @Test
+    void findingOfTwoScopesStaysOpenUntilBothSetsPass() throws IOException {
+        String text = """
+                version: 2
+                entry: {call: shop.page, timeout_ms: 5000}
+                scopes:
+                  messages: {fault_kinds: [drop-request], include: ["*db*"], max_faults: 2}
+                  replicas: {max_faults: 3, fault_kinds: [crash], include: ["*db*"]}
+                services:
+                  shop: {endpoints: {page: {steps: [{call: db.get, attempts: %d, timeout_ms: 50}]}}}
+                  db: {replicas: %d, endpoints: {get: {}}}
+                """;
+        Files.writeString(mesh, text.formatted(2, 1));
+        runNight("monday").assertExitCode(ExitCode.FINDINGS);
+
+        Files.writeString(mesh, text.formatted(2, 2));
+        CommandResult tuesday = runNight("tuesday", "--max-faults=1", "--include=*db*", formatBaseline("monday"));
+        Files.writeString(mesh, text.formatted(3, 3));
+        CommandResult wednesday = runNight("wednesday", "--max-faults=1", "--include=*db*", formatBaseline("tuesday"));
+
+        assertThat(tuesday.assertExitCode(ExitCode.FINDINGS).out()).contains("1 ongoing");
+        assertThat(wednesday.assertExitCode(ExitCode.OK).out()).contains("1 resolved");
+    }
+
+    @Test
     void addedScopeLeavesTheBaselineToItsOwnScope() throws IOException {
         runNight("monday", "--flow=play").assertExitCode(ExitCode.FINDINGS);
         Files.writeString(

@@ -50,6 +50,9 @@ public final class CampaignComparer {
     /** For an absent finding, the finding that now fails the request with a subset of its faults. */
     private final Map<String, String> maskingIdsById = new HashMap<>();
 
+    /** Read only if a finding is absent. */
+    private @Nullable RunSettings settings;
+
     private CampaignComparer(Comparison pending, @Nullable CampaignDirectory baseline, CampaignDirectory current) {
         this.pending = pending;
         this.path = current.getPath();
@@ -89,7 +92,8 @@ public final class CampaignComparer {
         }
         absentChangesById.keySet().removeAll(presentIds);
         if (!absentChangesById.isEmpty()) {
-            keepIncomparableFindings(RunSettings.read(current.readManifest()));
+            settings = RunSettings.read(current.readManifest());
+            keepIncomparableFindings(settings);
         }
         if (!absentChangesById.isEmpty()) {
             FailingSetDiagram sets = current.readFailingSets();
@@ -98,18 +102,21 @@ public final class CampaignComparer {
         }
     }
 
-    /** Neither a search nor a rerun says anything about a finding of other settings. */
     private void keepIncomparableFindings(RunSettings settings) {
         for (Change earlier : List.copyOf(absentChangesById.values())) {
-            Optional.ofNullable(earlier.settings())
-                    .flatMap(known ->
-                            known.findMismatch(settings, earlier.finding().faults()))
-                    .ifPresent(clause -> {
-                        absentChangesById.remove(earlier.finding().id());
-                        presentChanges.add(withStatus(
-                                earlier, Status.UNKNOWN, "This campaign does not cover it: " + clause + "."));
-                    });
+            if (earlier.splitScopes().stream()
+                    .allMatch(scope -> judgeSettings(scope, settings).isPresent())) {
+                absentChangesById.remove(earlier.finding().id());
+                presentChanges.add(judgeSettings(earlier, settings).orElseThrow());
+            }
         }
+    }
+
+    /** Neither a search nor a rerun says anything about a finding of other settings. */
+    private static Optional<Change> judgeSettings(Change earlier, RunSettings settings) {
+        return Optional.ofNullable(earlier.settings())
+                .flatMap(known -> known.findMismatch(settings, earlier.finding().faults()))
+                .map(clause -> withStatus(earlier, Status.UNKNOWN, "This campaign does not cover it: " + clause + "."));
     }
 
     /** A finding of an earlier release among {@code presentIds} may also stand for defects that this campaign has not reached. */
@@ -149,6 +156,7 @@ public final class CampaignComparer {
         RerunTable table = new RerunTable(current, coverage);
         table.collectEvidence(
                 absentChangesById.values().stream()
+                        .flatMap(change -> change.splitScopes().stream())
                         .flatMap(change ->
                                 Stream.concat(Stream.of(change.finding()), Stream.ofNullable(change.maskedFinding())))
                         .map(FindingRecord::toExperiment)
@@ -158,11 +166,13 @@ public final class CampaignComparer {
         Map<String, Change> changesById = new LinkedHashMap<>();
         presentChanges.forEach(change -> changesById.put(change.finding().id(), change));
         for (Change earlier : absentChangesById.values()) {
-            Change change = judgeAbsence(earlier, table);
-            FindingRecord masked = earlier.maskedFinding();
-            if (masked != null && (change.status() == Status.RESOLVED || change.obsolete())) {
-                change = judgeAbsence(earlier.createSuccessor(Status.UNKNOWN, masked, "", false), table);
-            }
+            RunSettings ownSettings = Objects.requireNonNull(settings);
+            // A scope of other settings stays unknown, which must not hide one that still fails.
+            List<Change> scopes = earlier.splitScopes().stream()
+                    .sorted(Comparator.comparing(
+                            scope -> judgeSettings(scope, ownSettings).isPresent()))
+                    .toList();
+            Change change = judgeScopes(scopes, ownSettings, table);
             changesById.putIfAbsent(change.finding().id(), change);
         }
         for (Rerun rerun : reruns) {
@@ -186,6 +196,24 @@ public final class CampaignComparer {
                 coldExperimentCount,
                 changesById.values().stream().sorted(CHANGE_ORDER).toList(),
                 reruns);
+    }
+
+    /** Returns the successor of the first of {@code scopes} that stays open, with the later ones, or else that of the last. */
+    private Change judgeScopes(List<Change> scopes, RunSettings settings, RerunTable table) {
+        Change earlier = scopes.get(0);
+        Change change = judgeSettings(earlier, settings).orElseGet(() -> judgeAbsence(earlier, table));
+        FindingRecord masked = earlier.maskedFinding();
+        if (masked != null && isClosed(change)) {
+            change = judgeAbsence(earlier.createSuccessor(Status.UNKNOWN, masked, "", false), table);
+        }
+        List<Change> laterScopes = scopes.subList(1, scopes.size());
+        return isClosed(change) && !laterScopes.isEmpty()
+                ? judgeScopes(laterScopes, settings, table)
+                : change.withOtherScopes(laterScopes);
+    }
+
+    private static boolean isClosed(Change change) {
+        return change.status() == Status.RESOLVED || change.obsolete();
     }
 
     /** Returns the finding of a failed rerun, which shows one set and one request. */

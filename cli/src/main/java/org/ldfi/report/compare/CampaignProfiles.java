@@ -120,10 +120,19 @@ public final class CampaignProfiles {
     public List<FindingProfile> createPinnedProfiles(List<FindingRecord> findings) {
         TargetFacts.Emulator emulator = getFacts().emulator();
         return emulator == null || findings.isEmpty()
-                ? findings.stream().map(this::createProfile).toList()
+                ? findings.stream().map(this::createDigestedProfile).toList()
                 : emulator.useSource(source -> findings.stream()
                         .map(finding -> createEmulatedProfile(finding, source))
                         .toList());
+    }
+
+    private FindingProfile createDigestedProfile(FindingRecord finding) {
+        FindingProfile profile = createProfile(finding);
+        return finding.runsOnRealServices()
+                ? profile
+                : profile.withContent(
+                        profile.symptoms().withUntracedRuns(getCountingRuns().selectUntracedRuns(finding)),
+                        profile.sets());
     }
 
     private FindingProfile createEmulatedProfile(FindingRecord finding, TraceSource source) {
@@ -159,7 +168,7 @@ public final class CampaignProfiles {
                                         .distinct()
                                         .toList())
                 : List.of();
-        return new Symptoms(example, runs, calls, faultedCalls, partialKeys);
+        return new Symptoms(example, runs, calls, faultedCalls, partialKeys, List.of());
     }
 
     private List<String> listStoredKeys() {

@@ -4,11 +4,13 @@ import java.nio.file.Files;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,7 @@ public record Comparison(
      * @param inheritedIds the other ids that this defect had in the chain of baselines, whose acceptances still cover it
      * @param maskedFinding the record of this defect with the largest set, if {@code finding} has a smaller one; both must be resolved
      * @param settings those under which {@code finding} failed, if an earlier campaign found it
+     * @param otherScopes the open changes of this id in other scopes of a baseline; they must be resolved too
      */
     public record Change(
             Status status,
@@ -78,9 +81,10 @@ public record Comparison(
             @OptionalKey boolean obsolete,
             @OptionalKey List<String> inheritedIds,
             @OptionalKey @Nullable FindingRecord maskedFinding,
-            @OptionalKey @Nullable RunSettings settings) {
+            @OptionalKey @Nullable RunSettings settings,
+            @OptionalKey List<Change> otherScopes) {
         Change(Status status, FindingRecord finding, Instant firstSeenAt, String explanation) {
-            this(status, finding, firstSeenAt, explanation, false, false, List.of(), null, null);
+            this(status, finding, firstSeenAt, explanation, false, false, List.of(), null, null, List.of());
         }
 
         /** Returns the next status of this defect, whose record is now {@code newFinding}. */
@@ -99,7 +103,8 @@ public record Comparison(
                     false,
                     ids,
                     newFinding.faults().size() < largest.faults().size() ? largest : null,
-                    newStatus.isFailing() ? null : settings);
+                    newStatus.isFailing() ? null : settings,
+                    otherScopes);
         }
 
         /** Returns this change with {@code defaults} as its settings, unless it has some. */
@@ -113,7 +118,32 @@ public record Comparison(
                     obsolete,
                     inheritedIds,
                     maskedFinding,
-                    Objects.requireNonNullElse(settings, defaults));
+                    Objects.requireNonNullElse(settings, defaults),
+                    otherScopes);
+        }
+
+        /** Returns this change with those of {@code changes} as its {@code otherScopes} that have an experiment of their own. */
+        Change withOtherScopes(List<Change> changes) {
+            Set<Experiment> experiments = new HashSet<>(Set.of(finding.toExperiment()));
+            return new Change(
+                    status,
+                    finding,
+                    firstSeenAt,
+                    explanation,
+                    rerunMissing,
+                    obsolete,
+                    inheritedIds,
+                    maskedFinding,
+                    settings,
+                    changes.stream()
+                            .filter(other -> experiments.add(other.finding.toExperiment()))
+                            .toList());
+        }
+
+        /** Returns this change and its {@code otherScopes}, each without any. */
+        List<Change> splitScopes() {
+            return Stream.concat(Stream.of(withOtherScopes(List.of())), otherScopes.stream())
+                    .toList();
         }
 
         /**
@@ -152,7 +182,8 @@ public record Comparison(
                     true,
                     inheritedIds,
                     maskedFinding,
-                    settings);
+                    settings,
+                    otherScopes);
         }
 
         /** Returns whether the finding keeps the exit code from 0, unless it is accepted. */
@@ -236,7 +267,12 @@ public record Comparison(
     public Comparison addOpenFindings(Comparison other) {
         Map<String, Change> changesById = new LinkedHashMap<>();
         Stream.concat(changes.stream(), other.changes.stream())
-                .forEach(change -> changesById.putIfAbsent(change.finding().id(), change));
+                .forEach(change -> changesById.merge(
+                        change.finding().id(),
+                        change,
+                        (first, second) -> first.withOtherScopes(
+                                Stream.concat(first.otherScopes().stream(), second.splitScopes().stream())
+                                        .toList())));
         return new Comparison(
                 baseline,
                 baselineStartedAt,

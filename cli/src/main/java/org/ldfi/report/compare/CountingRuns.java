@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
@@ -29,6 +30,7 @@ final class CountingRuns {
     private static final int MAX_SET_COUNT = 64;
     private static final int MAX_EMULATED_RUN_COUNT = 64;
     private static final int MAX_RUN_COUNT = 16;
+    private static final int MAX_UNTRACED_RUN_COUNT = 4;
     private static final Comparator<Experiment> EXPERIMENT_ORDER = Comparator.comparing(Experiment::faults)
             .thenComparingLong(Experiment::seed)
             .thenComparing(experiment -> experiment.request().attributes().toString());
@@ -36,7 +38,9 @@ final class CountingRuns {
     private final CampaignDirectory directory;
     private final TargetFacts target;
     private final RequestKeys requestKeys;
+    private final Map<String, List<Experiment>> comparableExperimentsById = new HashMap<>();
     private @Nullable Map<Experiment, String> reasonsByExperiment;
+    private @Nullable Map<Experiment, String> digestsByExperiment;
 
     CountingRuns(CampaignDirectory directory, TargetFacts target, RequestKeys requestKeys) {
         this.directory = directory;
@@ -45,10 +49,12 @@ final class CountingRuns {
     }
 
     Symptoms.Run createRun(Experiment experiment, String reason) {
-        return Symptoms.Run.of(
-                new Symptoms.StoredExperiment(
-                        experiment.seed(), requestKeys.computeKey(experiment.request()), experiment.faults()),
-                maskReason(experiment, reason));
+        return Symptoms.Run.of(toStoredExperiment(experiment), maskReason(experiment, reason));
+    }
+
+    private Symptoms.StoredExperiment toStoredExperiment(Experiment experiment) {
+        return new Symptoms.StoredExperiment(
+                experiment.seed(), requestKeys.computeKey(experiment.request()), experiment.faults());
     }
 
     /** The reasons of a mesh hold no attribute. */
@@ -72,6 +78,41 @@ final class CountingRuns {
             reasonsByExperiment = reasons;
         }
         return reasonsByExperiment;
+    }
+
+    /** Returns the evidence digest with which {@code experiment} has failed in the campaign. */
+    Optional<String> findDigest(Experiment experiment) {
+        return Optional.ofNullable(getDigests().get(experiment));
+    }
+
+    private Map<Experiment, String> getDigests() {
+        if (digestsByExperiment == null) {
+            Map<Experiment, String> digests = new HashMap<>();
+            directory.forEachExperiment(record -> {
+                if (record.outcome() != Outcome.PASS) {
+                    digests.put(record.toExperiment(), record.evidenceDigest());
+                }
+            });
+            digestsByExperiment = digests;
+        }
+        return digestsByExperiment;
+    }
+
+    /** Selects among the runs of the other sets of {@code finding}. A request with a credential gets no digest, which would confirm a guess. */
+    List<Symptoms.UntracedRun> selectUntracedRuns(FindingRecord finding) {
+        List<Experiment> experiments = selectOwnRuns(finding, getDigests().keySet()).stream()
+                .filter(run -> !run.faults().equals(finding.faults())
+                        && SymptomText.maskCredentials(run.request())
+                                .equals(run.request().attributes()))
+                .toList();
+        return selectDiverse(
+                        experiments,
+                        MAX_UNTRACED_RUN_COUNT,
+                        run -> run.faults().faults().stream().map(Fault::kind).toList())
+                .stream()
+                .map(run -> new Symptoms.UntracedRun(
+                        toStoredExperiment(run), findDigest(run).orElseThrow()))
+                .toList();
     }
 
     /** Selects among the campaign's runs. */
@@ -145,6 +186,65 @@ final class CountingRuns {
         return selectDiverse(experiments, MAX_RUN_COUNT, this::findReason);
     }
 
+    /**
+     * Returns some experiments of {@code finding} with a set of {@code known}, a profile from before 0.7.0, and a request for which that has
+     * no run of such faults. The request may have passed in its campaign.
+     */
+    List<Experiment> listUnrecordedFailures(FindingRecord finding, FindingProfile known) {
+        List<Request> requests = directory.readManifest().options().requests();
+        Set<List<Object>> recorded = known.symptoms()
+                .streamRuns()
+                .flatMap(run -> requestKeys.findIndexes(run.getRequestKey()).stream()
+                        .map(index -> List.<Object>of(run.faults(), requestKeys.toClass(requests.get(index)))))
+                .collect(Collectors.toSet());
+        List<Experiment> experiments = listComparableExperiments(finding).stream()
+                .filter(experiment -> known.sets().containsSet(experiment.faults())
+                        && !recorded.contains(List.of(
+                                FindingSets.toKey(experiment.faults()), requestKeys.toClass(experiment.request()))))
+                .toList();
+        return selectDiverse(experiments, getRunLimit(), this::findReason);
+    }
+
+    /** Returns some experiments of {@code finding} whose seed and request the campaign of {@code known} had too. */
+    List<Experiment> listSampledFailures(FindingRecord finding, FindingProfile known) {
+        List<Integer> indexes = known.listRequestKeys().stream()
+                .flatMap(key -> requestKeys.findIndexes(key).stream().limit(1))
+                .toList();
+        List<Request> requests = directory.readManifest().options().requests();
+        Set<Request> sampled = indexes.stream().map(requests::get).collect(Collectors.toSet());
+        return selectDiverse(
+                listOwnExperiments(finding, indexes).stream()
+                        .filter(experiment ->
+                                known.listSeeds().contains(experiment.seed()) && sampled.contains(experiment.request()))
+                        .toList(),
+                getRunLimit(),
+                this::findReason);
+    }
+
+    /** Returns some experiments of {@code finding} with the faults of {@code experiment}. */
+    List<Experiment> listFailuresOfSet(FindingRecord finding, Experiment experiment) {
+        return selectDiverse(
+                listComparableExperiments(finding).stream()
+                        .filter(other -> other.faults().equals(experiment.faults()))
+                        .toList(),
+                MAX_RUN_COUNT,
+                this::findReason);
+    }
+
+    private List<Experiment> listComparableExperiments(FindingRecord finding) {
+        return comparableExperimentsById.computeIfAbsent(
+                finding.id(),
+                id -> Stream.concat(
+                                listOwnRuns(finding).stream(),
+                                listOwnExperiments(finding, requestKeys.selectIndexes(getRunLimit())).stream())
+                        .distinct()
+                        .toList());
+    }
+
+    private int getRunLimit() {
+        return target.isEmulated() ? MAX_EMULATED_RUN_COUNT : MAX_RUN_COUNT;
+    }
+
     private static boolean hasRunOfSubset(FindingProfile known, String requestKey, FailingSet set) {
         return known.symptoms()
                 .streamRuns()
@@ -155,10 +255,14 @@ final class CountingRuns {
     }
 
     private List<Experiment> listOwnRuns(FindingRecord finding) {
+        return selectOwnRuns(finding, getReasons().keySet());
+    }
+
+    private List<Experiment> selectOwnRuns(FindingRecord finding, Set<Experiment> runs) {
         Map<FaultSet, List<FailingSet>> setsByFaults =
                 listSmallestSets(finding, null).stream().collect(Collectors.groupingBy(FailingSet::faults));
         List<Request> requests = directory.readManifest().options().requests();
-        return getReasons().keySet().stream()
+        return runs.stream()
                 .filter(run -> !run.isProbe()
                         && setsByFaults.getOrDefault(run.faults(), List.of()).stream()
                                 .anyMatch(set -> set.seed() == run.seed()

@@ -110,7 +110,7 @@ public final class FindingJudge {
 
     /**
      * If only profiles of the request's failure stand for {@code finding}, which also exceeds a counter, they have no count. With their
-     * sample, it must then have the counts of {@code counterProfiles}.
+     * seeds and requests, it must then have the counts of {@code counterProfiles}.
      */
     public Decision compareCounterPins(
             FindingRecord finding, List<FindingProfile> ownProfiles, List<FindingProfile> counterProfiles) {
@@ -120,9 +120,7 @@ public final class FindingJudge {
         }
         SymptomComparer comparer = new SymptomComparer(finding, profiles, runs, true);
         PartKey part = profiles.getFacts().part();
-        return selectFlow(ownProfiles, part).stream().anyMatch(comparer::hasSameSample)
-                ? comparer.compareClauses(selectFlow(counterProfiles, part))
-                : Decision.COVERED;
+        return comparer.compareClauses(selectFlow(ownProfiles, part), selectFlow(counterProfiles, part));
     }
 
     private static List<FindingProfile> selectFlow(List<FindingProfile> candidates, PartKey part) {
@@ -165,7 +163,7 @@ public final class FindingJudge {
                 preferProfiles(knownProfiles, known -> known.hasSamePart(profiles.createProfile(finding))),
                 known -> known.id().equals(finding.id()));
         Decision decision = Decision.COVERED;
-        for (List<FindingProfile> ofOnePart : groupByPart(deciding)) {
+        for (List<FindingProfile> ofOnePart : groupByPart(deciding, profiles.createProfile(finding))) {
             Decision best = ofOnePart.stream()
                     .map(decisions::get)
                     .reduce((first, second) -> second.kind().compareTo(first.kind()) < 0 ? second : first)
@@ -214,10 +212,14 @@ public final class FindingJudge {
         return preferred.isEmpty() ? candidates : preferred;
     }
 
-    private static Collection<List<FindingProfile>> groupByPart(List<FindingProfile> knownProfiles) {
+    /** A profile without a stored part belongs to the part of {@code own} if it has that sample. */
+    private static Collection<List<FindingProfile>> groupByPart(
+            List<FindingProfile> knownProfiles, FindingProfile own) {
         return knownProfiles.stream()
                 .collect(Collectors.groupingBy(
-                        known -> Optional.ofNullable(known.part()), LinkedHashMap::new, Collectors.toList()))
+                        known -> Optional.ofNullable(known.hasSamePart(own) ? own.part() : known.part()),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
                 .values();
     }
 

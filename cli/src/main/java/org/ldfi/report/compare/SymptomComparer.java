@@ -43,6 +43,7 @@ final class SymptomComparer {
         return compareCounts(known)
                 .combineWith(compareNewFailures(known))
                 .combineWith(compareCalls(known))
+                .combineWith(compareUntracedRuns(known))
                 .combineWith(toDecision(symptoms.faultedCalls()
                         .findNewCall(
                                 knownSymptoms.faultedCalls(),
@@ -115,9 +116,43 @@ final class SymptomComparer {
     /** An experiment that did not show the finding in the campaign of {@code known} must have the counts of some known run. */
     private Decision compareNewFailures(FindingProfile known) {
         List<String> knownReasons = listReasons(known);
-        return knownReasons.isEmpty() || !known.id().equals(finding.id())
-                ? Decision.COVERED
+        if (knownReasons.isEmpty() || !known.id().equals(finding.id())) {
+            return Decision.COVERED;
+        }
+        return known.part() == null && !finding.runsOnRealServices()
+                ? compareUnrecordedFailures(known, knownReasons)
                 : compareUnpinnedRuns(profiles.getCountingRuns().listNewFailures(finding, known), knownReasons);
+    }
+
+    /** A profile from before 0.7.0 does not tell a request that passed from one that never ran, so another count of either is unproven. */
+    private Decision compareUnrecordedFailures(FindingProfile known, List<String> knownReasons) {
+        List<Experiment> experiments = profiles.getCountingRuns().listUnrecordedFailures(finding, known);
+        runs.collectAnswers(isEveryRunCompared ? experiments : List.of());
+        for (Experiment experiment : experiments) {
+            Decision decision = compareUnpinnedRuns(List.of(experiment), knownReasons);
+            if (decision.kind() == Decision.Kind.UNPROVEN) {
+                return decision;
+            }
+            if (!decision.isCovered() && !hasCountOfItsSet(experiment, known)) {
+                return Decision.ofMissingProof(
+                        decision.clause() + ", for a request of which the pin from before 0.7.0 has no such run");
+            }
+        }
+        return Decision.COVERED;
+    }
+
+    /**
+     * Returns whether {@code known} has no run of the set of {@code experiment}, and all requests fail alike under it. One of them has
+     * failed in the campaign of {@code known}, so this is the count that was accepted without a run.
+     */
+    private boolean hasCountOfItsSet(Experiment experiment, FindingProfile known) {
+        String faults = FindingSets.toKey(experiment.faults());
+        List<Experiment> failures = profiles.getCountingRuns().listFailuresOfSet(finding, experiment);
+        if (known.symptoms().streamRuns().anyMatch(run -> run.faults().equals(faults))) {
+            return false;
+        }
+        runs.collectAnswers(failures);
+        return failures.stream().allMatch(failure -> runs.listReasons(failure).equals(runs.listReasons(experiment)));
     }
 
     /** Each of {@code experiments} must have the counts of one of {@code knownReasons}. */
@@ -152,18 +187,33 @@ final class SymptomComparer {
                 .orElse(Decision.COVERED);
     }
 
-    /** A mesh's reason has one clause for each failed check. Compares each with the reasons of {@code knownProfiles}. */
-    Decision compareClauses(List<FindingProfile> knownProfiles) {
-        List<String> knownReasons = knownProfiles.stream()
-                .flatMap(known -> listReasons(known).stream())
+    /**
+     * The runs of {@code failureProfiles} did not exceed the finding's counter. Each experiment of their seeds and requests that does now
+     * must have a count of {@code counterProfiles}.
+     */
+    Decision compareClauses(List<FindingProfile> failureProfiles, List<FindingProfile> counterProfiles) {
+        List<Experiment> experiments = failureProfiles.stream()
+                .flatMap(known -> Stream.concat(
+                        listExperiments(known, known.symptoms().example()).stream(),
+                        profiles.getCountingRuns().listSampledFailures(finding, known).stream()))
+                .distinct()
+                .filter(this::isInScope)
                 .toList();
-        return toDecision(symptoms.streamRuns()
-                .flatMap(run -> Stream.of(run.reason().split(", and ")))
-                .flatMap(clause -> findOtherCount(knownReasons, clause).stream())
-                .findFirst());
+        runs.collectAnswers(isEveryRunCompared ? experiments : List.of());
+        Stream<String> ownReasons = failureProfiles.stream().anyMatch(this::hasSameSample)
+                ? symptoms.streamRuns().map(Run::reason)
+                : Stream.empty();
+        return toDecision(findOtherClause(
+                Stream.concat(failureProfiles.stream(), counterProfiles.stream())
+                        .flatMap(known -> listReasons(known).stream())
+                        .toList(),
+                Stream.concat(
+                                ownReasons,
+                                experiments.stream().flatMap(experiment -> runs.listReasons(experiment).stream()))
+                        .toList()));
     }
 
-    boolean hasSameSample(FindingProfile known) {
+    private boolean hasSameSample(FindingProfile known) {
         return known.sampleDigest().equals(profiles.createProfile(finding).sampleDigest());
     }
 
@@ -216,9 +266,23 @@ final class SymptomComparer {
                 if (excess.isEmpty()) {
                     return Decision.COVERED;
                 }
+            } else if (candidates.size() == 1 && !finding.runsOnRealServices()) {
+                excess = findOtherClause(knownReasons, runs.listReasons(candidate));
             }
         }
         return toDecision(excess);
+    }
+
+    /** A reason has one clause for each failed check. Returns a clause on one of {@code reasons} whose count no known clause has. */
+    private static Optional<String> findOtherClause(List<String> knownReasons, List<String> reasons) {
+        List<String> knownClauses = splitClauses(knownReasons).toList();
+        return splitClauses(reasons)
+                .flatMap(clause -> findOtherCount(knownClauses, clause).stream())
+                .findFirst();
+    }
+
+    private static Stream<String> splitClauses(List<String> reasons) {
+        return reasons.stream().flatMap(reason -> Stream.of(reason.split(", and ")));
     }
 
     /** On real services, a number that differs between two runs of {@code experiment} is masked. */
@@ -298,5 +362,31 @@ final class SymptomComparer {
                 .map(calls -> toDecision(calls.findNewCall(knownCalls, call -> true)))
                 .reduce((first, second) -> first.isCovered() ? first : second)
                 .orElse(toDecision(excess));
+    }
+
+    /** A run whose evidence has changed is traced. The pin cannot tell whether a call that fails in it without a fault is new. */
+    private Decision compareUntracedRuns(FindingProfile known) {
+        Symptoms.Calls knownCalls = known.symptoms().calls();
+        if (knownCalls == null) {
+            return Decision.COVERED;
+        }
+        return known.symptoms().untracedRuns().stream()
+                .flatMap(run -> runs.resolveRequests(run.experiment().requestKey()).stream()
+                        .limit(1)
+                        .map(request -> new Experiment(
+                                run.experiment().seed(),
+                                request,
+                                run.experiment().faults()))
+                        .filter(this::isInScope)
+                        .filter(experiment -> runs.collectDigest(experiment)
+                                .filter(digest -> !digest.equals(run.evidenceDigest()))
+                                .isPresent()))
+                .flatMap(experiment -> runs.traceExperiment(finding, experiment).stream())
+                .flatMap(traced -> Stream.ofNullable(traced.calls())
+                        .flatMap(calls -> calls.findNewServerError(knownCalls).stream())
+                        .map(clause -> Decision.ofMissingProof(
+                                "its run under " + traced.experiment().faults() + " has changed, and " + clause)))
+                .findFirst()
+                .orElse(Decision.COVERED);
     }
 }

@@ -21,13 +21,15 @@ import org.ldfi.report.store.OptionalKey;
  * @param runs runs of its smallest sets, if the reason has a count
  * @param calls null if {@code example} has no trace
  * @param partialRequestKeys the keys of the profile's requests that have a failing experiment without a stored run
+ * @param untracedRuns in a pin, runs with other faults than {@code example}, whose failed calls are unknown
  */
 public record Symptoms(
         Run example,
         List<Run> runs,
         @Nullable Calls calls,
         FaultedCalls faultedCalls,
-        @OptionalKey List<String> partialRequestKeys) {
+        @OptionalKey List<String> partialRequestKeys,
+        @OptionalKey List<UntracedRun> untracedRuns) {
     private static final Pattern SUCCESS = Pattern.compile("(?i)ok|[123]\\d\\d");
     /** A failed call whose result, unlike a 404 or a cache miss, no request's data explains. */
     private static final Pattern SERVER_ERROR =
@@ -35,6 +37,9 @@ public record Symptoms(
 
     /** An experiment with the {@linkplain RequestKeys key} of its request. */
     public record StoredExperiment(long seed, String requestKey, FaultSet faults) {}
+
+    /** A run that has the same {@code evidenceDigest} has the same failed calls. */
+    public record UntracedRun(StoredExperiment experiment, String evidenceDigest) {}
 
     /**
      * @param faults the {@linkplain FindingSets#toKey keys} of the run's faults
@@ -87,6 +92,11 @@ public record Symptoms(
                     .map(call -> "another call fails without a fault: " + call);
         }
 
+        /** As {@link #findNewCall}, for the calls of different experiments. */
+        Optional<String> findNewServerError(Calls known) {
+            return findNewCall(known, SERVER_ERROR.asMatchPredicate());
+        }
+
         /** Returns whether a fault or a collected call at or below {@code node} can explain the result of its parent. */
         private boolean collectCalls(Diagnosis.Node node, Request request) {
             boolean isExplained = !node.faults().isEmpty();
@@ -109,6 +119,10 @@ public record Symptoms(
                     name + " -> " + (StringUtils.isAlpha(result) ? result : SymptomText.maskText(result, request)));
             return true;
         }
+    }
+
+    Symptoms withUntracedRuns(List<UntracedRun> newRuns) {
+        return new Symptoms(example, runs, calls, faultedCalls, partialRequestKeys, newRuns);
     }
 
     Stream<Run> streamRuns() {

@@ -104,6 +104,14 @@ final class TargetRuns {
         return experiment.faults().size() > 0 && streamReruns(experiment).anyMatch(Rerun::hasFailedRequest);
     }
 
+    /** Returns the evidence digest of a failed run of {@code experiment}, which runs unless the campaign has one. */
+    Optional<String> collectDigest(Experiment experiment) {
+        return profiles.getCountingRuns().findDigest(experiment).or(() -> {
+            collectAnswers(List.of(experiment));
+            return streamFailures(experiment).map(Rerun::evidenceDigest).findFirst();
+        });
+    }
+
     /** Returns the masked reason of each failed run of {@code experiment}. */
     List<String> listReasons(Experiment experiment) {
         return Stream.concat(

@@ -1,7 +1,6 @@
 package org.ldfi.cli.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.ldfi.cli.report.Nights.assertNight;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.ExpectedFailure;
-import org.ldfi.cli.ExitCode;
 import org.ldfi.report.store.FindingRecord;
 
 /** The documented known issues of finding ids, and of what a pin compares. */
@@ -40,27 +38,6 @@ class FindingIdKnownIssuesTest {
         assertThat(listFindingIds(AcceptanceScopeTest.RESULT_TARGET.formatted("charged 1 of 2"), "whole-run"))
                 .isNotEqualTo(
                         listFindingIds(AcceptanceScopeTest.RESULT_TARGET.formatted("charged 3 of 2"), "whole-run"));
-    }
-
-    /** Only the run of the pinned example is traced, and that has the crash. */
-    @Test
-    @ExpectedFailure
-    void fallbackThatBreaksOnlyUnderAnotherPinnedSetIsWorse() {
-        String program = """
-                from ldfi_plain import serve_handlers
-
-                def run_client(context):
-                    result = context.call_instance("cache", "cache.0", 50)
-                    if result == "timeout":
-                        context.call_instance("stock", "stock.0", 50)
-                    return "pass" if result == "ok" else "no page"
-
-                serve_handlers({"client": run_client, "cache": lambda _: "ok", "stock": lambda _: "%s"})
-                """;
-        nights.acceptFindings(
-                nights.runProgram(program.formatted("ok"), "--max-faults=1").path());
-
-        assertNight(nights.runProgram(program.formatted("error"), "--max-faults=1"), ExitCode.FINDINGS);
     }
 
     private List<String> listFindingIds(String program, String search) {

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.report.store.StoreJson;
@@ -226,7 +225,6 @@ class PinnedCountsTest {
 
     /** That release did not store the requests that passed. */
     @Test
-    @ExpectedFailure
     void lockFileOfRelease060DoesNotCoverAHigherCountOfARequestThatPassed() throws IOException {
         String sample = nights.createRequestsOption(FILM, EPISODE);
         String mesh = replaceOnce(MESH, "name: charge}", "name: charge, when: {attribute: item, in: [film]}}");
@@ -235,7 +233,26 @@ class PinnedCountsTest {
 
         Run night = nights.runMesh(addFee("item", "episode"), sample);
 
-        assertThat(night.invocation().exitCode()).isNotEqualTo(ExitCode.OK);
+        assertNight(night, ExitCode.INCOMPLETE, "charges is 3", "ldfi accept");
+        assertNight(nights.runMesh(mesh, sample), ExitCode.OK);
+        assertNight(nights.runMesh(MESH, sample), ExitCode.OK);
+        assertNight(
+                nights.runMesh(
+                        addFee("item", "episode"), nights.createRequestsOption(FILM, EPISODE, "{'item': 'book'}")),
+                ExitCode.INCOMPLETE);
+        nights.acceptFindings(night.path());
+        assertNight(nights.runMesh(addFee("item", "episode"), sample), ExitCode.OK);
+    }
+
+    @Test
+    void lockFileOfRelease060DoesNotCoverAHigherCountOfARequestThatPassedACommand() throws IOException {
+        String program = replaceOnce(PROGRAM, "== \"ok\":", "== \"ok\" or context.message['item'] == 'episode':");
+        Object[] options = {nights.createRequestsOption(FILM, EPISODE), "--max-faults=1"};
+        nights.acceptFindings(nights.runProgram(program.formatted(2), options).path());
+        revertLockFile();
+
+        assertNight(nights.runProgram(program.formatted(2), options), ExitCode.OK);
+        assertNight(nights.runProgram(PROGRAM.formatted(2), options), ExitCode.INCOMPLETE, "charged 5 times");
     }
 
     @Test
@@ -305,6 +322,32 @@ class PinnedCountsTest {
         nights.acceptFindings(nights.runMesh(mesh.formatted("")).path());
 
         assertNight(nights.runMesh(mesh.formatted(fees)), ExitCode.FINDINGS, "charges is 3");
+        for (String sample : new String[] {"--seed=0,1,2", nights.createRequestsOption("{}", FILM)}) {
+            assertNight(nights.runMesh(mesh.formatted(""), sample), ExitCode.OK);
+            assertNight(nights.runMesh(mesh.formatted(fees), sample), ExitCode.FINDINGS, "charges is 3");
+        }
+    }
+
+    @Test
+    void secondAcceptedCounterHidesNoHigherCount() {
+        String mesh = """
+                version: 2
+                entry: {call: orders.create, timeout_ms: 500}
+                expect: {counters: {charges: {max: 1}, emails: {max: 1}}}
+                scopes: {responses: {max_faults: 1, include: ['drop-response:*/bank.pay@*', 'drop-response:*/mail.send@*']}}
+                services:
+                  orders:
+                    endpoints:
+                      create:
+                        steps: [{call: bank.pay, attempts: 2, timeout_ms: 100}, {call: mail.send, attempts: 2, timeout_ms: 100}%s]
+                  bank: {endpoints: {pay: {steps: [{increment: charges}]}}}
+                  mail: {endpoints: {send: {steps: [{increment: emails}]}}}
+                """;
+        String repair =
+                ", {when: {counter: charges, at_least: 2}, parallel: [{increment: charges, name: a}, {increment: emails, name: b}]}";
+        nights.acceptFindings(nights.runMesh(mesh.formatted("")).path());
+
+        assertNight(nights.runMesh(mesh.formatted(repair)), ExitCode.FINDINGS, "charges is 3");
     }
 
     private static String addFee(String attribute, String value) {
@@ -315,8 +358,9 @@ class PinnedCountsTest {
     /** Removes the keys that release 0.7.0 has added. */
     private void revertLockFile() throws IOException {
         JsonNode lock = StoreJson.MAPPER.readTree(nights.readLockFile());
-        for (String key : "counter_finding_ids experiment part seeds request_keys partial_request_keys links started_at"
-                .split(" ")) {
+        for (String key :
+                "counter_finding_ids experiment part seeds request_keys partial_request_keys links started_at untraced_runs"
+                        .split(" ")) {
             lock.findParents(key).forEach(parent -> ((ObjectNode) parent).remove(key));
         }
         Files.writeString(LockFile.getPath(nights.getAcceptedFile()), lock.toString());
@@ -372,6 +416,30 @@ class PinnedCountsTest {
 
         assertNight(nights.runProgram(program.formatted("[]"), options), ExitCode.OK, "1 ongoing");
         assertNight(nights.runProgram(program.formatted("['stock']"), options), ExitCode.FINDINGS, "stock -> error");
+    }
+
+    /** The pinned example has the crash, under which the fallback does not run. */
+    @Test
+    void fallbackThatBreaksOnlyUnderAnotherPinnedSetIsNotCovered() {
+        String program = """
+                from ldfi_plain import serve_handlers
+
+                def run_client(context):
+                    result = context.call_instance("cache", "cache.0", %d)
+                    if result == "timeout":
+                        context.call_instance("stock", "stock.0", 50)
+                    return "pass" if result == "ok" else "no page"
+
+                serve_handlers({"client": run_client, "cache": lambda _: "ok", "stock": lambda _: "%s"})
+                """;
+        nights.acceptFindings(
+                nights.runProgram(program.formatted(50, "ok"), "--max-faults=1").path());
+
+        assertNight(nights.runProgram(program.formatted(60, "ok"), "--max-faults=1"), ExitCode.OK);
+        Run broken = nights.runProgram(program.formatted(50, "error"), "--max-faults=1");
+        assertNight(broken, ExitCode.INCOMPLETE, "stock -> error");
+        nights.acceptFindings(broken.path());
+        assertNight(nights.runProgram(program.formatted(50, "error"), "--max-faults=1"), ExitCode.OK);
     }
 
     @Test
