@@ -19,5 +19,8 @@ campaign are the last of their process.
 that, or on a worker that is killed first, is not seen.
 
 **The first fix was incomplete.** A stray line between the two answers made the target forget the first, so the second was discarded again. The last answer now outlives such a
-line (`TargetEvidenceTest.strayLineHidesNoSecondAnswer`). A second answer that is unread at Ctrl-C is still lost, and the resumed campaign passes:
-`known-issues/targets/resume-loses-second-answer`.
+line (`TargetEvidenceTest.strayLineHidesNoSecondAnswer`).
+
+**The second fix was incomplete.** An idle process was read only at its next experiment, so a second answer was lost at Ctrl-C, and the resumed campaign passed. `AnswerReader` now
+reads each line when it is written (`ExternalTargetIT.secondAnswerOfAnIdleProcessIsLoggedAtOnce`). That costs one thread for each process. Reading at the shutdown was rejected on paper,
+because it would not cover a kill. An answer that the target has yet to write when ldfi is interrupted is not seen.

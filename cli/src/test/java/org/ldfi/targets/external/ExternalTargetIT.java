@@ -25,6 +25,7 @@ import org.ldfi.model.Request;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.TargetSpec;
+import org.ldfi.targets.services.FakeCampaignLog;
 
 class ExternalTargetIT {
     private static final Experiment NO_FAULTS = new Experiment(1, Request.EMPTY, FaultSet.EMPTY);
@@ -63,6 +64,21 @@ class ExternalTargetIT {
             assertThatThrownBy(() -> target.run(NO_FAULTS))
                     .hasMessageContaining(expectedMessage)
                     .matches(failure -> !((TargetException) failure).isInfrastructureFailure());
+        }
+    }
+
+    /** An interrupted campaign asks no further question, and verifies nothing. */
+    @Test
+    void secondAnswerOfAnIdleProcessIsLoggedAtOnce() throws TargetException {
+        String script = """
+                read line; echo '{"id": 1, "outcome": "pass"}'; echo checking; echo '{"id": 1, "outcome": "fail"}'; cat""";
+        CommandFactory factory = new CommandFactory(new ShellCommand(script, directory), LONG_TIMEOUT);
+        FakeCampaignLog log = new FakeCampaignLog();
+        factory.joinCampaign(log);
+        try (Target target = factory.openTarget()) {
+            assertThat(target.run(NO_FAULTS).passed()).isTrue();
+
+            await().until(() -> log.listDiscoveries(0).contains("second answer"));
         }
     }
 

@@ -2,8 +2,6 @@ package org.ldfi.targets.external;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,27 +23,21 @@ import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
-import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.OfferedKinds;
 import org.ldfi.model.Probe;
 import org.ldfi.model.Promises;
 import org.ldfi.model.Target;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.build.BuildWatch;
-import org.ldfi.targets.external.SecondAnswerCheck.LastAnswer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A long-running command that answers one experiment per line. Its standard error is this process's.
  *
- * <p>Pipe reads and writes cannot be interrupted, so they run on a separate thread while the caller waits with a
+ * <p>Pipe reads and writes cannot be interrupted, so they run on separate threads while the caller waits with a
  * timeout. Exception messages contain no experiment id or process id, because a repeated failure must give the same
  * reason. {@link #close} may be called from any thread.
  */
 public final class ExternalTarget implements Target {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ExternalTarget.class);
-
     private static final int EXIT_NOT_EXECUTABLE = 126;
     private static final int EXIT_NOT_FOUND = 127;
 
@@ -64,9 +56,6 @@ public final class ExternalTarget implements Target {
     });
     private @Nullable Connection connection;
 
-    /** The last answer of the current process. It is null before the first one and while an answer is awaited, but not after a stray line. */
-    private volatile @Nullable LastAnswer lastAnswer;
-
     /** Set once the input of the current process is closed. It completes when the rest of the output has been read. */
     private @Nullable CompletableFuture<Void> endOfOutput;
 
@@ -80,7 +69,7 @@ public final class ExternalTarget implements Target {
     /** Whether an exit now cannot be the effect of a fault. */
     private volatile boolean isFirstRunWithoutFaults;
 
-    private record Connection(ProcessTree processTree, LineReader answers) {}
+    private record Connection(ProcessTree processTree, AnswerReader answers) {}
 
     ExternalTarget(
             ShellCommand command,
@@ -143,12 +132,11 @@ public final class ExternalTarget implements Target {
     }
 
     private Answer awaitAnswer(LongFunction<byte[]> question, @Nullable FaultSet faults) throws TargetException {
-        Answer answer = askProcess(question);
+        Answer answer = askProcess(question, faults);
         while (!buildWatch.confirmStart(startGeneration)) {
             stopProcess();
-            answer = askProcess(question);
+            answer = askProcess(question, faults);
         }
-        lastAnswer = new LastAnswer(answer, faults);
         if (!answer.evidence().promises().serviceDigests().isEmpty()) {
             serviceDigests = answer.evidence().promises().serviceDigests();
         }
@@ -159,9 +147,9 @@ public final class ExternalTarget implements Target {
         return answer;
     }
 
-    private Answer askProcess(LongFunction<byte[]> question) throws TargetException {
+    private Answer askProcess(LongFunction<byte[]> question, @Nullable FaultSet faults) throws TargetException {
         try {
-            return submitQuestion(question).get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+            return submitQuestion(question, faults).get(timeout.toMillis(), TimeUnit.MILLISECONDS);
         } catch (TimeoutException e) {
             close();
             throw new TargetException("the target gave no answer within " + timeout.toMillis() + " ms");
@@ -183,19 +171,29 @@ public final class ExternalTarget implements Target {
         }
     }
 
-    private synchronized Future<Answer> submitQuestion(LongFunction<byte[]> question) throws TargetException {
+    private synchronized Future<Answer> submitQuestion(LongFunction<byte[]> question, @Nullable FaultSet faults)
+            throws TargetException {
         if (isClosed) {
             throw TargetException.ofInfrastructure("the target is closed");
         }
         if (endOfOutput != null) {
             stopProcess();
         }
-        LastAnswer previous = lastAnswer;
-        lastAnswer = null;
+        long id = ++lastId;
+        byte[] line = question.apply(id);
+        boolean isNewProcess = connection == null;
         Connection current = connection == null ? startProcess() : connection;
         connection = current;
-        long id = ++lastId;
-        return pipeExecutor.submit(() -> exchangeLines(current, id, question.apply(id), previous));
+        Process process = current.processTree().getProcess();
+        CompletableFuture<Optional<Answer>> answer = current.answers().expectAnswer(id, faults);
+        if (isNewProcess) {
+            pipeExecutor.execute(current.answers()::readLines);
+        }
+        pipeExecutor.execute(() -> writeQuestion(process, line));
+        // A process that has closed its output and keeps running reaches the experiment timeout.
+        return answer.thenCompose(result -> result.map(CompletableFuture::completedFuture)
+                .orElseGet(() -> process.onExit()
+                        .thenCompose(exited -> CompletableFuture.failedFuture(describeExit(exited.exitValue())))));
     }
 
     private Connection startProcess() throws TargetException {
@@ -203,36 +201,9 @@ public final class ExternalTarget implements Target {
         try {
             ProcessTree tree = ProcessTree.start(ProcessTree.markDaemons(command.createBuilder(Map.of()))
                     .redirectError(ProcessBuilder.Redirect.INHERIT));
-            return new Connection(
-                    tree, new LineReader(tree.getProcess().getInputStream(), EvidenceReader.MAX_ANSWER_BYTES));
+            return new Connection(tree, new AnswerReader(tree.getProcess().getInputStream(), secondAnswers));
         } catch (IOException e) {
             throw TargetException.ofInfrastructure("cannot start '" + command.text() + "': " + e.getMessage());
-        }
-    }
-
-    private Answer exchangeLines(Connection current, long id, byte[] question, @Nullable LastAnswer previous)
-            throws TargetException, InterruptedException {
-        Process process = current.processTree().getProcess();
-        try {
-            writeQuestion(process, question);
-            ByteBuffer line = current.answers().readLine();
-            if (line == null) {
-                throw describeExit(process);
-            }
-            Answer answer = EvidenceReader.parseAnswer(line);
-            if (answer.id() != id) {
-                if (previous != null) {
-                    secondAnswers.checkAnswer(answer, previous);
-                }
-                lastAnswer = previous;
-                throw new TargetException("the target's answer has the id of another experiment");
-            }
-            return answer;
-        } catch (MalformedAnswerException e) {
-            lastAnswer = previous;
-            throw new TargetException("the target's answer is malformed: " + e.getMessage());
-        } catch (IOException e) {
-            throw describeExit(process);
         }
     }
 
@@ -249,29 +220,20 @@ public final class ExternalTarget implements Target {
     /** Closes the input of an idle process, and reads what it has written since its last answer. The next run starts a new one. */
     synchronized CompletableFuture<Void> readRemainingOutput() {
         Connection current = connection;
-        LastAnswer previous = lastAnswer;
-        if (endOfOutput == null && current != null && previous != null) {
-            endOfOutput = CompletableFuture.runAsync(() -> checkRemainingLines(current, previous), pipeExecutor)
+        if (endOfOutput == null && current != null && current.answers().isIdle()) {
+            pipeExecutor.execute(() -> closeInput(current.processTree().getProcess()));
+            endOfOutput = current.answers()
+                    .getEndOfOutput()
                     .completeOnTimeout(null, END_OF_OUTPUT_TIMEOUT_MS, TimeUnit.MILLISECONDS);
         }
         return endOfOutput == null ? CompletableFuture.completedFuture(null) : endOfOutput;
     }
 
-    private void checkRemainingLines(Connection current, LastAnswer previous) {
+    private static void closeInput(Process process) {
         try {
-            current.processTree().getProcess().getOutputStream().close();
-            for (ByteBuffer line = current.answers().readLine();
-                    line != null;
-                    line = current.answers().readLine()) {
-                try {
-                    secondAnswers.checkAnswer(EvidenceReader.parseAnswer(line), previous);
-                } catch (MalformedAnswerException e) {
-                    // It is a log line, like those of the standard error that the process shares with this one.
-                    System.err.println(StandardCharsets.UTF_8.decode(line));
-                }
-            }
-        } catch (IOException | LimitExceededException e) {
-            LOGGER.warn("cannot read the output of '{}' after its last answer: {}", command.text(), e.getMessage());
+            process.getOutputStream().close();
+        } catch (IOException e) {
+            // The process has closed its end already.
         }
     }
 
@@ -279,11 +241,9 @@ public final class ExternalTarget implements Target {
         return isClosed;
     }
 
-    /** Waits for the exit code. A process that closed a pipe and keeps running reaches the experiment timeout. */
-    private TargetException describeExit(Process process) throws InterruptedException {
-        int exitCode = process.waitFor();
+    private Exception describeExit(int exitCode) {
         if (isFirstRunWithoutFaults && (exitCode == EXIT_NOT_FOUND || exitCode == EXIT_NOT_EXECUTABLE)) {
-            throw new InputException("command '" + command.text() + "' exited with code " + exitCode
+            return new InputException("command '" + command.text() + "' exited with code " + exitCode
                     + ": a program was not found or is not executable");
         }
         return new TargetException("the target exited with code " + exitCode + " before it answered");
@@ -303,7 +263,6 @@ public final class ExternalTarget implements Target {
             readRemainingOutput().join();
             connection.processTree().close();
             connection = null;
-            lastAnswer = null;
             endOfOutput = null;
         }
     }
