@@ -16,5 +16,5 @@ the HTML escapes of Protobuf's printer, which hid `token=`.
 
 **Cost.** The statement of such a command changes, so its accepted finding must be accepted again.
 
-**The first fix was incomplete.** An apostrophe in a quoted name or in a nested comment still inverted the strings after it. `SqlQuoting` now reads both. A MySQL session with
-`NO_BACKSLASH_ESCAPES`, and a double-quoted string after `FROM`, are still misread.
+**The first fix was incomplete.** An apostrophe in a quoted name or in a nested comment still inverted the strings after it. `SqlQuoting` now reads both.
+The remaining forms are in [sql-strings-depend-on-session.md](sql-strings-depend-on-session.md).

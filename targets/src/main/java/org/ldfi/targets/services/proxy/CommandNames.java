@@ -110,7 +110,7 @@ final class CommandNames {
     void readMysqlReply(String command, String packet) {
         Matcher prepared = MYSQL_PREPARED.matcher(packet);
         if (command.charAt(SQL_HEADER_BYTES - 1) == COM_STMT_PREPARE && prepared.lookingAt()) {
-            storeStatement(prepared.group(1), command.substring(SQL_HEADER_BYTES));
+            storeStatement(prepared.group(1), SqlQuoting.normalizeMysql(command.substring(SQL_HEADER_BYTES)));
         }
     }
 
@@ -254,8 +254,7 @@ final class CommandNames {
     }
 
     private @Nullable Command readStatement(String text, String content) {
-        // The end of a longer text may be missing from its sample.
-        boolean isWhole = text.length() < MessageContent.SAMPLE_LENGTH / 2;
+        boolean isWhole = SqlQuoting.isWholeText(text);
         if (isWhole && (SqlStatements.isEmpty(text) || (!hasCommand && SqlStatements.isSessionSetup(text)))) {
             poolCommand = new Command(SqlStatements.isEmpty(text) ? PING : SETUP, content);
             return null;

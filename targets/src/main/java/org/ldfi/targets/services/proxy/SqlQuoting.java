@@ -1,6 +1,8 @@
 package org.ldfi.targets.services.proxy;
 
-import java.util.regex.MatchResult;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -13,48 +15,143 @@ final class SqlQuoting {
     private static final String NESTED_COMMENT =
             "/\\*(?:[^*/]++|\\*(?!/)|/(?!\\*)|".repeat(4) + "/\\*" + ")*+(?:\\*/|\\z)".repeat(4);
 
-    /** A comment, a quoted name or an escape string; or else a standard string as group 1, or a dollar quote with its content as group 3. */
-    private static final Pattern POSTGRES_TOKEN = Pattern.compile(
-            NESTED_COMMENT + "|--[^\n]*+|\"[^\"]*+\"|\\be'(?:[^'\\\\]++|\\\\.|'')*+'?"
-                    + "|'([^']*+)'?|(?<![\\w$])(\\$(?:[a-z_][\\w]*+)?\\$)(.*?)(?:(?-i:\\2)|\\z)",
-            Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
+    /** The content of a string up to its quote {@code %s}, in a session with and without backslash escapes. */
+    private static final String ESCAPED_CONTENT = "(?:[^%s\\\\]++|\\\\.?)*+";
 
-    /**
-     * A comment, a string in single quotes or a name; or else a comment after a number sign as group 1, or a string in double quotes as group 2. Where only a
-     * name can stand, double quotes are those of the mode ANSI_QUOTES.
-     */
-    private static final Pattern MYSQL_TOKEN = Pattern.compile(
-            "/\\*.*?\\*/|--\\s[^\n]*+|'(?:[^'\\\\]++|\\\\.)*+'?|`[^`]*+`"
-                    + "|(?<=\\.|\\b(?:from|into|update|join)\\s)\"\\w++\"|\"\\w++\"(?=\\.)"
-                    + "|#([^\n]*+)|\"((?:[^\"\\\\]++|\\\\.)*+)\"?",
-            Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
+    private static final String LITERAL_CONTENT = "[^%s]*+";
+
+    private static final Syntax POSTGRES_STANDARD = new Syntax(compilePostgresToken(LITERAL_CONTENT), false);
+    /** With {@code standard_conforming_strings = off}. */
+    private static final Syntax POSTGRES_ESCAPED = new Syntax(compilePostgresToken(ESCAPED_CONTENT), true);
+
+    private static final Syntax MYSQL_ESCAPED = new Syntax(compileMysqlToken(ESCAPED_CONTENT), true);
+    /** With the mode NO_BACKSLASH_ESCAPES. */
+    private static final Syntax MYSQL_LITERAL = new Syntax(compileMysqlToken(LITERAL_CONTENT), false);
+
+    private static final Pattern ESCAPED_QUOTE = Pattern.compile("\\\\['\"]");
 
     private SqlQuoting() {}
 
+    /** In {@code token}, the group {@code content} is that of a string, and {@code end} is its closing quote. */
+    private record Syntax(Pattern token, boolean hasEscapes) {}
+
+    /** A comment, a quoted name or an escape string; or else a standard string, a dollar quote, or a backslash outside of them. */
+    private static Pattern compilePostgresToken(String content) {
+        return compileToken(NESTED_COMMENT + "|--[^\n]*+|\"[^\"]*+\"|\\be'(?:[^'\\\\]++|\\\\.|'')*+'?"
+                + "|'(?<content>" + content.formatted("'") + ")(?<end>')?"
+                + "|(?<![\\w$])(?<tag>\\$(?:[a-z_][\\w]*+)?\\$)(?<body>.*?)(?:(?-i:\\k<tag>)|\\z)|\\\\");
+    }
+
+    /**
+     * A comment, a name, a string, or a backslash outside of them; or else what shows whether FROM belongs to a query. Where only a name can
+     * stand, double quotes are those of the mode ANSI_QUOTES.
+     */
+    private static Pattern compileMysqlToken(String content) {
+        return compileToken("/\\*.*?\\*/|(?:--\\s|#)[^\n]*+|`[^`]*+`"
+                + "|(?:\\.|\\b(?:into|update|join)\\s)\"\\w++\"|\\b(?<from>from\\s)\"(?<operand>\\w++)\"|\"\\w++\"(?=\\.)"
+                + "|(?<quote>['\"])(?<content>(?<=')" + content.formatted("'") + "|" + content.formatted("\"")
+                + ")(?<end>\\k<quote>)?|[\\\\()]|\\bselect\\b");
+    }
+
+    private static Pattern compileToken(String expression) {
+        return Pattern.compile(expression, Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
+    }
+
     static String normalizePostgres(String text) {
-        return POSTGRES_TOKEN.matcher(text).replaceAll(token -> {
-            String content = token.group(1) == null ? token.group(3) : token.group(1);
-            return content == null
-                    ? removeDelimiters(token.group())
-                    : quoteString(content.replace("\\", "\\\\").replace("'", "\\'"));
-        });
+        return normalizeText(text, POSTGRES_STANDARD, POSTGRES_ESCAPED, SqlQuoting::rewritePostgres);
     }
 
     static String normalizeMysql(String text) {
-        return MYSQL_TOKEN.matcher(text).replaceAll(SqlQuoting::replaceMysqlToken);
+        return normalizeText(text, MYSQL_ESCAPED, MYSQL_LITERAL, SqlQuoting::rewriteMysql);
     }
 
-    private static String replaceMysqlToken(MatchResult token) {
-        if (token.group(1) != null) {
-            return "--$1";
+    /**
+     * A setting of the session decides whether a backslash escapes a quote. In the wrong syntax, strings and code change places, which leaves a
+     * backslash outside a string, a string without an end, or a word right after one. If that excludes neither syntax or both, the text from their first difference on is one string.
+     */
+    private static String normalizeText(
+            String text, Syntax defaultSyntax, Syntax otherSyntax, BiFunction<String, Syntax, String> rewriter) {
+        int ambiguousIndex =
+                ESCAPED_QUOTE.matcher(text).find() ? findFirstDifference(text, defaultSyntax, otherSyntax) : -1;
+        if (ambiguousIndex < 0) {
+            return rewriter.apply(text, defaultSyntax);
         }
-        // A quote may have a backslash already, so each gets one only after the escapes are skipped.
-        return token.group(2) == null
-                ? removeDelimiters(token.group())
-                : quoteString(token.group(2).replaceAll("(?s)\\G((?:[^'\\\\]++|\\\\.)*+)'", "$1\\\\'"));
+        boolean isDefaultValid = isValidText(text, defaultSyntax);
+        if (isDefaultValid != isValidText(text, otherSyntax)) {
+            return rewriter.apply(text, isDefaultValid ? defaultSyntax : otherSyntax);
+        }
+        return rewriter.apply(text.substring(0, ambiguousIndex), defaultSyntax)
+                + quoteString(text.substring(ambiguousIndex), false);
     }
 
-    /** Returns the replacement of {@code token}, without what a reader would take for the start of a string or the end of a comment. */
+    /** Returns the index of the first token that ends elsewhere in {@code second} than in {@code first}, or -1. */
+    private static int findFirstDifference(String text, Syntax first, Syntax second) {
+        Matcher firstToken = first.token().matcher(text);
+        Matcher secondToken = second.token().matcher(text);
+        while (firstToken.find() && secondToken.find()) {
+            if (firstToken.end() != secondToken.end()) {
+                return firstToken.start();
+            }
+        }
+        return -1;
+    }
+
+    private static boolean isValidText(String text, Syntax syntax) {
+        boolean isWhole = isWholeText(text);
+        Matcher token = syntax.token().matcher(text);
+        while (token.find()) {
+            boolean lacksEnd = isWhole && token.start("content") >= 0 && token.start("end") < 0;
+            boolean precedesWord = token.start("end") >= 0
+                    && token.end() < text.length()
+                    && Character.isLetterOrDigit(text.charAt(token.end()));
+            if (lacksEnd || precedesWord || token.group().equals("\\")) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The end of a longer text may be missing from its sample. */
+    static boolean isWholeText(String text) {
+        return text.length() < MessageContent.SAMPLE_LENGTH / 2;
+    }
+
+    private static String rewritePostgres(String text, Syntax syntax) {
+        Matcher token = syntax.token().matcher(text);
+        return token.replaceAll(match -> {
+            String body = token.group("body");
+            return Matcher.quoteReplacement(body == null ? rewriteToken(token, syntax) : quoteString(body, false));
+        });
+    }
+
+    private static String rewriteMysql(String text, Syntax syntax) {
+        Matcher token = syntax.token().matcher(text);
+        // Whether each open parenthesis holds a query. In another one, as that of TRIM, FROM precedes a value.
+        Deque<Boolean> isQueryByDepth = new ArrayDeque<>();
+        return token.replaceAll(match -> {
+            String replacement = rewriteToken(token, syntax);
+            if (replacement.equals("(")) {
+                isQueryByDepth.push(false);
+            } else if (replacement.equals(")")) {
+                isQueryByDepth.poll();
+            } else if (replacement.equalsIgnoreCase("select")) {
+                isQueryByDepth.poll();
+                isQueryByDepth.push(true);
+            } else if (replacement.startsWith("#")) {
+                replacement = "--" + replacement.substring(1);
+            } else if (token.group("operand") != null && Boolean.FALSE.equals(isQueryByDepth.peek())) {
+                replacement = token.group("from") + quoteString(token.group("operand"), false);
+            }
+            return Matcher.quoteReplacement(replacement);
+        });
+    }
+
+    private static String rewriteToken(Matcher token, Syntax syntax) {
+        String content = token.group("content");
+        return content == null ? removeDelimiters(token.group()) : quoteString(content, syntax.hasEscapes());
+    }
+
+    /** Returns {@code token} without what a reader would take for the start of a string or the end of a comment. */
     private static String removeDelimiters(String token) {
         String text = token;
         if (token.startsWith("\"") || token.startsWith("`")) {
@@ -62,10 +159,20 @@ final class SqlQuoting {
         } else if (token.startsWith("/*")) {
             text = token.replaceAll("(?s)\\*/(?=.)", "  ");
         }
-        return Matcher.quoteReplacement(text);
+        return text;
     }
 
-    private static String quoteString(String escapedContent) {
-        return Matcher.quoteReplacement("'" + escapedContent + "'");
+    private static String quoteString(String content, boolean hasEscapes) {
+        StringBuilder string = new StringBuilder("'");
+        for (int index = 0; index < content.length(); index++) {
+            char character = content.charAt(index);
+            if (character == '\\' && hasEscapes && index + 1 < content.length()) {
+                string.append(character).append(content.charAt(++index));
+            } else {
+                string.append(character == '\\' || character == '\'' ? "\\" : "")
+                        .append(character);
+            }
+        }
+        return string.append('\'').toString();
     }
 }

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.targets.services.proxy.CommandNamesTest.formatResp;
 
 import java.util.List;
+import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,6 +36,13 @@ class StatementsTest {
             mysql    | SELECT a FROM "t" WHERE b = sha2("a'n\\'n", 256) OR 'bob' | SELECT a FROM "t" WHERE b = sha2(?, ?) OR ?
             mysql    | SELECT a FROM t # the user's row~WHERE b = 'ann'        | SELECT a FROM t WHERE b = ?
             mysql    | SELECT a AS `b's` FROM t WHERE c = 'ann'                | SELECT a AS `b_s` FROM t WHERE c = ?
+            mysql    | SELECT a FROM t WHERE b = 'C:\\' AND c = 'ann'           | SELECT a FROM t WHERE b = ? AND c = ?
+            mysql    | SELECT a FROM t WHERE b = "C:\\" AND c = "ann"           | SELECT a FROM t WHERE b = ? AND c = ?
+            mysql    | SELECT a FROM t WHERE b = '\\' AND c = ' ann # '         | SELECT a FROM t WHERE b = ?
+            mysql    | SELECT TRIM(BOTH 'x' FROM "ann") FROM "t"               | SELECT TRIM(BOTH ? FROM ?) FROM "t"
+            mysql    | SELECT TRIM((SELECT a FROM "t") FROM "ann")             | SELECT TRIM((SELECT a FROM "t") FROM ?)
+            mysql    | SELECT a, -- copied from~"ann" FROM t                   | SELECT a, ? FROM t
+            postgres | SELECT a FROM t WHERE b = 'O\\'Ann' AND c = 'bob'        | SELECT a FROM t WHERE b = ? AND c = ?
             postgres | SELECT a AS "b's--" FROM t WHERE c = 'ann'              | SELECT a AS "b_s_" FROM t WHERE c = ?
             postgres | SELECT a /* b /* c */ d's */ FROM t WHERE e = 'ann'     | SELECT a FROM t WHERE e = ?
             postgres | SELECT a FROM t WHERE c = $$bob$$                       | SELECT a FROM t WHERE c = ?
@@ -45,6 +56,42 @@ class StatementsTest {
                         "select",
                         dialect.equals("mysql") ? SqlQuoting.normalizeMysql(text) : SqlQuoting.normalizePostgres(text)))
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void noRandomStringIsKeptWithOrWithoutBackslashEscapes() {
+        List<String> parts = List.of("ann", " ", "'", "\"", "\\", "#", "-- ", "/*", "*/", "`", "(", "$$", "\n");
+        String expected = "SELECT a FROM t WHERE b = ? OR c = ? OR d = ?";
+        Random random = new Random(1);
+        int completeCount = 0;
+        for (int index = 0; index < 20_000; index++) {
+            boolean hasEscapes = random.nextBoolean();
+            String text = Pattern.compile("\\?").matcher(expected).replaceAll(parameter -> {
+                String value = random.ints(random.nextInt(5), 0, parts.size())
+                        .mapToObj(parts::get)
+                        .collect(Collectors.joining());
+                String content = hasEscapes ? value.replaceAll("[\\\\'\"]", "\\\\$0") : value.replace("'", "''");
+                return Matcher.quoteReplacement("'" + content + "'");
+            });
+            String statement = readStatement(
+                    "select", index % 2 == 0 ? SqlQuoting.normalizeMysql(text) : SqlQuoting.normalizePostgres(text));
+
+            assertThat(expected).as(text).startsWith(statement);
+            completeCount += statement.equals(expected) ? 1 : 0;
+        }
+        assertThat(completeCount).isGreaterThan(18_000);
+    }
+
+    @Test
+    void preparedMysqlStatementKeepsNoString() {
+        CommandNames names = new CommandNames();
+        String prepare = "\1\0\0\0\26SELECT a FROM t WHERE b = \"ann\" AND c = ?";
+        names.readCommand(CommandFramer.Dialect.MYSQL, prepare);
+        names.readMysqlReply(prepare, "\1\0\0\1\0\7\0\0\0");
+
+        CommandNames.Command command = names.readCommand(CommandFramer.Dialect.MYSQL, "\1\0\0\0\27\7\0\0\0");
+
+        assertThat(readStatement(command.name(), command.sample())).isEqualTo("SELECT a FROM t WHERE b = ? AND c = ?");
     }
 
     @ParameterizedTest
