@@ -212,7 +212,11 @@ def list_counters(spans: list[Json], promises: Promises | None) -> Json:
     asserted = {span["key"] for span in spans if span.get("final")}
     added = {span["key"] for span in spans if span["kind"] == "counter_add"}
     tested = {span["key"] for span in spans if span["kind"] == "counter_test"}
-    unchecked = tested - asserted - set(promises.checked_state if promises else ())
+    declared = set(promises.checked_state if promises else ())
+    if asserted <= declared:
+        # The check has misspelt no declared counter, and a short circuit may have left one unread.
+        asserted = declared
+    unchecked = tested - asserted - declared
     return {"asserted_counters": sorted(asserted), "incremented_counters": sorted(added - unchecked)}
 
 

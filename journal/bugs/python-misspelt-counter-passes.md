@@ -14,3 +14,6 @@ open the gap beside any budget.
 **The first fix was incomplete.** It took the asserted counters from `checked_state`, so a check that declared `charges` and read `chargs` still passed. They are now the
 counters that the check reads. It also ignored probes, so a counter that only a probe increments opened the gap on a correct system. A probe's answer now lists its counters
 (`TargetEvidenceTest.counterThatOnlyAProbeIncrementsOpensNoGap`).
+
+**That fix failed a correct system.** An independent model tester showed that a short circuit in the check left a counter unread, which then counted as unasserted. The counters of
+`checked_state` are asserted again, unless the check reads one outside of it (`TargetEvidenceTest.counterThatAShortCircuitLeavesUnreadOpensNoGap`).

@@ -158,6 +158,23 @@ class TargetEvidenceTest {
     }
 
     @Test
+    void counterThatAShortCircuitLeavesUnreadOpensNoGap() throws IOException {
+        runCampaign("""
+                from ldfi_plain import Promises, serve_handlers
+
+                def run_client(context):
+                    context.call_instance("pay", "bank.0", 50)
+                    return context.add_to_counter("ship", "shipments") or "pass"
+
+                def check_counts(counts):
+                    return "both" if counts.has_at_least("refunds", 1) and counts.has_at_least("shipments", 1) else "pass"
+
+                promises = Promises(check=check_counts, checked_state=["refunds", "shipments"])
+                serve_handlers({"client": run_client, "bank": lambda _: "ok"}, promises=promises)
+                """).assertExitCode(ExitCode.OK);
+    }
+
+    @Test
     void counterThatOnlyAProbeIncrementsOpensNoGap() throws IOException, TargetException {
         Path script = Files.writeString(directory.resolve("refund.py"), """
                 from ldfi_plain import Promises, serve_handlers
