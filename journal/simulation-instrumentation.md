@@ -34,8 +34,30 @@ The tests of the policies, clocks and threads pass with Resilience4j 2.1 to 2.3 
 - The metrics of a bulkhead read its semaphore from an inner class, which first had no hook.
 - The JVM shows the class of a method reference to no transformer. References to clocks get another target, and those to executors get a proxy.
 
+## Hooks inside the JDK after all
+
+Hooks at call sites had to guess from a method's name and operands what it would do. They missed `Clock.tick`, `Date::new`, a static `POOL::execute` and Guava's parallel streams. They
+refused `ExecutorCompletionService(Runnable::run)` and mocks, which start no thread. Each was one more rule.
+
+The first rejection of hooks in the JDK rested on a wrong guess: they need no boot class path. `JdkRewriter` defines one class with five static fields in a package of `java.base`, as JaCoCo
+does. It hooks the 17 classes in which the JDK reads the time, parks or submits a task. The stack then shows whether the caller is simulated code, a logger or the JDK's own input and output. Only
+`System`'s clocks, `Thread.sleep`, `Object.wait` and `Math.random` keep hooks at their call sites.
+
+| option | result |
+| --- | --- |
+| A jar on the boot class path | Rejected on paper: the JVM then warns about class sharing in each build. |
+| Opening `java.lang` for the bridge | Rejected on paper: reflection in other tests would start to succeed. |
+| A hook at the entry of `execute` and `submit` | Rejected on paper. If Mockito's agent transforms first, it would precede the code of a mock. The hook precedes each use of the pool's own members. |
+| A hook in a pool's private `push` | Rejected on paper: the queue is locked there, and the names differ between JDK 17, 21 and 25. |
+| Throwing from a timed park | Rejected on paper: the thread would stay in the lock's queue. The run records the error and fails at its end. |
+| A hook in `unpark`, to see a hand-over through a queue | Rejected on paper: two workers that contend for a library's lock would fail a correct test. |
+
+Giving Mockito the virtual clock first failed `verify(mock, after(20))`, which polls without a sleep. Its verifications keep the real clock.
+
+A class of a later JDK that has none of the expected instructions fails each simulation with a message.
+
 ## What stays unseen
 
-Input and output, reflection, the static state of libraries, and a thread from before the run that uses no context until the test has ended.
+Input and output, reflective calls of `System`'s clocks and `Thread.sleep`, the static state of libraries, and a thread from before the run that uses no context until the test has ended.
 
-The passes of overlapping handlers that share a mutable object can still lack a fixed point under a mid-run crash. That needs a scheduler with a thread for each handler, and was not attempted.
+The passes of overlapping handlers that share a mutable object can lack a fixed point under a mid-run crash; see [client-leads.md](client-leads.md).

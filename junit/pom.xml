@@ -156,6 +156,8 @@
         <configuration>
           <systemPropertyVariables>
             <ldfi.junitJar>${project.build.directory}/${project.build.finalName}.jar</ldfi.junitJar>
+            <!-- This Mockito refuses JDK 25 without it. -->
+            <net.bytebuddy.experimental>true</net.bytebuddy.experimental>
           </systemPropertyVariables>
         </configuration>
       </plugin>

@@ -12,4 +12,4 @@ was compared only at the handler's next step, so it included the wait for an app
 
 **Test.** `EscapesTest.mocksOfTheTimeSeeTheOriginalOverloadsOutsideASimulation`, `.laterWaitOfALoggerIsNotAttributedToATimedCall`.
 
-**Open.** `known-issues/junit` has clocks that stay real and assertions that are missed.
+Both mechanisms were later replaced by [hooks inside the JDK](junit-real-clock-escapes.md).

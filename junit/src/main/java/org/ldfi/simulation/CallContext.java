@@ -3,6 +3,7 @@ package org.ldfi.simulation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,11 +28,8 @@ public final class CallContext {
     private static final long MAX_TIME_MS = 1L << 60;
     private static final int MAX_CLOCK_READ_COUNT = 1_000_000;
 
-    final Set<AssertionError> thrownAssertions = new HashSet<>();
-
-    /** The first assertion that has failed in this invocation, even if its error was caught. */
-    @Nullable
-    AssertionError failedAssertion;
+    /** The errors of this invocation's assertions, even if they were caught, except by an assertion that expects them. */
+    final Set<Throwable> failedAssertions = new LinkedHashSet<>();
 
     /** Whether {@link #startBranch} has returned a future for which the handler has not waited yet. */
     boolean hasPendingBranch;

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.ConcurrentModificationException;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -78,7 +79,12 @@ final class Captures {
         while (!captures.pendingObjects.isEmpty()) {
             Object object = captures.pendingObjects.remove();
             if (!visibilityTest.test(object)) {
-                captures.visitObject(object);
+                try {
+                    captures.visitObject(object);
+                } catch (NullPointerException | ConcurrentModificationException e) {
+                    // The mock of a collection has no fields, and another thread may be changing a real one.
+                    captures.hasHiddenState = true;
+                }
             }
         }
         return !captures.hasHiddenState;

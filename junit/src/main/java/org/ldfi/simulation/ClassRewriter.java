@@ -1,6 +1,6 @@
 package org.ldfi.simulation;
 
-import java.util.ArrayList;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -26,7 +26,7 @@ import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
- * Inserts calls of {@link ClockHooks}, {@link ThreadHooks}, {@link StateHooks} and {@link PolicyHooks} into one method. It adds no
+ * Inserts calls of {@link ClockHooks}, {@link StateHooks} and {@link PolicyHooks} into one method. It adds no
  * member to the class, because a retransformation cannot.
  */
 final class ClassRewriter {
@@ -37,26 +37,23 @@ final class ClassRewriter {
     private static final String METRICS_CLASS = "io/github/resilience4j/circuitbreaker/internal/CircuitBreakerMetrics";
     private static final String OBJECT = "Ljava/lang/Object;";
     private static final String STRING = "Ljava/lang/String;";
-    private static final String CLOCK = "Ljava/time/Clock;";
 
-    /** The value is a method of {@link ClockHooks} with the same operands. */
+    /** The value is a method of {@link ClockHooks} with the same operands. Most are native, so the {@link JdkRewriter} cannot change them. */
     private static final Map<String, String> HOOKS_BY_METHOD = Map.ofEntries(
             Map.entry("java/lang/System.nanoTime()J", "getNanoTime"),
             Map.entry("java/lang/System.currentTimeMillis()J", "getCurrentTimeMs"),
-            Map.entry("java/time/Instant.now()Ljava/time/Instant;", "getInstant"),
-            Map.entry("java/time/Clock.instant()Ljava/time/Instant;", "getInstant"),
-            Map.entry("java/time/InstantSource.instant()Ljava/time/Instant;", "getInstant"),
-            Map.entry("java/time/Clock.millis()J", "getCurrentTimeMs"),
-            Map.entry("java/time/InstantSource.millis()J", "getCurrentTimeMs"),
             Map.entry("java/lang/Thread.sleep(J)V", "sleepThread"),
             Map.entry("java/lang/Thread.sleep(JI)V", "sleepThread"),
             Map.entry("java/lang/Thread.sleep(Ljava/time/Duration;)V", "sleepThread"),
             Map.entry("java/util/concurrent/TimeUnit.sleep(J)V", "sleepThread"),
-            Map.entry("java/util/concurrent/locks/LockSupport.parkNanos(J)V", "sleepNanos"),
+            Map.entry("java/lang/Object.wait(J)V", "waitOnMonitor"),
+            Map.entry("java/lang/Object.wait(JI)V", "waitOnMonitor"),
             Map.entry("java/lang/Math.random()D", "drawRandom"));
 
-    private static final Pattern NOW_METHOD =
-            Pattern.compile("java/time/\\w+\\.now\\((Ljava/time/(Clock|ZoneId);)?\\).*");
+    /** Mockito's {@code after} polls the clock without a sleep, so it would never end in virtual time. */
+    private static final Pattern REAL_CLOCK_CLASS =
+            Pattern.compile("org/mockito/internal/(util/Timer|verification/.*)");
+
     private static final Pattern UNSUPPORTED_POLICY_METHOD =
             Pattern.compile(".*/(\\w+RateLimiter\\.(acquire|reserve)Permission|FixedThreadPoolBulkhead\\.submit)");
     private static final Pattern LOGGER_TYPE = Pattern.compile(
@@ -65,21 +62,23 @@ final class ClassRewriter {
     private final String className;
     private final MethodNode method;
     private final Scope scope;
+    private final boolean hasAssertions;
     private boolean hasChanged;
 
     /** Selects the hooks of a class. */
     enum Scope {
-        /** Clocks, threads, static fields and assertions. */
+        /** Clocks, static fields and assertions. */
         PROJECT,
-        /** Clocks and threads. */
+        /** Clocks, and the assertions of a class that names one. */
         LIBRARY,
-        /** Clocks, threads and the state of policies. */
+        /** Clocks and the state of policies. */
         RESILIENCE4J,
-        /** Assertions and calls of mocks. */
+        /** Clocks, assertions and calls of mocks. */
         TEST_LIBRARY
     }
 
-    private ClassRewriter(String className, MethodNode method, Scope scope) {
+    private ClassRewriter(String className, MethodNode method, Scope scope, boolean hasAssertions) {
+        this.hasAssertions = hasAssertions;
         this.className = className;
         this.method = method;
         this.scope = scope;
@@ -89,10 +88,13 @@ final class ClassRewriter {
     static byte @Nullable [] rewriteClass(byte[] classFile, Scope scope) {
         ClassNode node = new ClassNode();
         new ClassReader(classFile).accept(node, 0);
+        boolean hasAssertions = scope == Scope.PROJECT
+                || scope == Scope.TEST_LIBRARY
+                || new String(classFile, StandardCharsets.ISO_8859_1).contains("Assertion");
         boolean hasChanged = false;
         for (MethodNode method : node.methods) {
             if (method.instructions.size() > 0) {
-                hasChanged |= new ClassRewriter(node.name, method, scope).rewriteMethod();
+                hasChanged |= new ClassRewriter(node.name, method, scope, hasAssertions).rewriteMethod();
             }
         }
         if (!hasChanged) {
@@ -105,19 +107,38 @@ final class ClassRewriter {
 
     private boolean rewriteMethod() {
         for (AbstractInsnNode instruction : method.instructions.toArray()) {
-            if (instruction.getOpcode() == Opcodes.ATHROW && (scope == Scope.PROJECT || scope == Scope.TEST_LIBRARY)) {
+            if (instruction.getOpcode() == Opcodes.ATHROW && hasAssertions) {
                 insertBefore(
                         instruction,
                         new InsnNode(Opcodes.DUP),
                         callHook(StateHooks.class, "recordThrow", "(" + OBJECT + ")V"));
-            } else if (scope != Scope.TEST_LIBRARY) {
+            } else {
                 rewriteInstruction(instruction);
             }
         }
+        method.tryCatchBlocks.stream()
+                .filter(block -> block.type != null && expectsAssertion(block.type))
+                .map(block -> block.handler)
+                .distinct()
+                .forEach(this::rewriteCatchBlock);
         if ((method.access & (Opcodes.ACC_PUBLIC | Opcodes.ACC_STATIC)) == Opcodes.ACC_PUBLIC) {
             rewriteEntry(method.instructions.getFirst());
         }
         return hasChanged;
+    }
+
+    /** Returns whether a catch block for {@code type} decides about a failed assertion, as that of {@code assertThrows} does. */
+    private boolean expectsAssertion(String type) {
+        return scope == Scope.TEST_LIBRARY || (scope == Scope.LIBRARY && type.contains("Assertion"));
+    }
+
+    private void rewriteCatchBlock(LabelNode label) {
+        AbstractInsnNode first = label;
+        // A line number and a frame may follow the label.
+        while (first.getOpcode() < 0) {
+            first = first.getNext();
+        }
+        insertBefore(first, new InsnNode(Opcodes.DUP), callHook(StateHooks.class, "recordCatch", "(" + OBJECT + ")V"));
     }
 
     private void rewriteInstruction(AbstractInsnNode instruction) {
@@ -134,7 +155,21 @@ final class ClassRewriter {
 
     private void rewriteEntry(AbstractInsnNode first) {
         if (className.equals(MOCK_HANDLER_CLASS) && method.name.equals("handle")) {
-            insertBefore(first, callHook(StateHooks.class, "recordMockCall", "()V"));
+            LabelNode originalCode = new LabelNode();
+            insertBefore(
+                    first,
+                    callHook(StateHooks.class, "recordMockCall", "()Z"),
+                    new JumpInsnNode(Opcodes.IFNE, originalCode),
+                    new VarInsnNode(Opcodes.ALOAD, 1),
+                    new MethodInsnNode(
+                            Opcodes.INVOKEINTERFACE,
+                            "org/mockito/invocation/Invocation",
+                            "callRealMethod",
+                            "()" + OBJECT),
+                    new InsnNode(Opcodes.ARETURN),
+                    originalCode,
+                    new FrameNode(Opcodes.F_SAME, 0, null, 0, null),
+                    new InsnNode(Opcodes.NOP));
         } else if (className.equals(METRICS_CLASS) && method.name.startsWith("get")) {
             insertBefore(
                     first,
@@ -197,138 +232,48 @@ final class ClassRewriter {
     }
 
     private void rewriteCall(MethodInsnNode call) {
-        String signature = call.owner + "." + call.name + call.desc;
-        String hookName = findClockHook(signature);
-        boolean isStatic = call.getOpcode() == Opcodes.INVOKESTATIC;
-        String operands = isStatic ? call.desc : "(L" + call.owner + ";" + call.desc.substring(1);
-        if (hookName != null && call.getOpcode() != Opcodes.INVOKESPECIAL) {
-            String descriptor = operands.replace(CLOCK, "Ljava/time/InstantSource;");
-            method.instructions.set(call, callHook(ClockHooks.class, hookName, descriptor));
+        Handle hook = call.getOpcode() == Opcodes.INVOKESPECIAL
+                ? null
+                : findClockHook(call.owner, call.name, call.desc, call.getOpcode() == Opcodes.INVOKESTATIC);
+        if (hook != null) {
+            method.instructions.set(call, callHook(ClockHooks.class, hook.getName(), hook.getDesc()));
             hasChanged = true;
-        } else if (signature.equals("java/util/Date.<init>()V")) {
-            insertBefore(call, new InsnNode(Opcodes.DUP));
-            insertAfter(call, callHook(ClockHooks.class, "adjustDate", "(Ljava/util/Date;)V"));
-        } else if (signature.startsWith("java/util/Calendar.getInstance(")) {
-            insertAfter(
-                    call,
-                    new InsnNode(Opcodes.DUP),
-                    callHook(ClockHooks.class, "adjustCalendar", "(Ljava/util/Calendar;)V"));
-        } else if (scope != Scope.RESILIENCE4J && signature.startsWith("java/time/Clock.system")) {
-            // The JDK's own code may read this clock, as in Clock.offset.
-            insertAfter(call, callHook(ClockHooks.class, "resolveClock", "(" + CLOCK + ")" + CLOCK));
-        } else if (scope != Scope.RESILIENCE4J
-                && call.name.equals("now")
-                && NOW_METHOD.matcher(signature).matches()) {
-            rewriteNowCall(call);
-        } else if (ThreadHooks.needsCheck(call.owner, call.name, call.desc)) {
-            List<AbstractInsnNode> code = copyOperands(operands, call.owner + "." + call.name);
-            code.add(callHook(ThreadHooks.class, "checkCall", "([" + OBJECT + STRING + ")V"));
-            code.addAll(restoreOperands(operands));
-            insertBefore(call, code.toArray(AbstractInsnNode[]::new));
-            insertAfter(call, callHook(ThreadHooks.class, "checkReturn", "()V"));
         }
-    }
-
-    /** The call keeps its overload, since a test outside a simulation may have stubbed it. */
-    private void rewriteNowCall(MethodInsnNode call) {
-        if (call.desc.startsWith("(" + CLOCK)) {
-            insertBefore(call, callHook(ClockHooks.class, "resolveClock", "(" + CLOCK + ")" + CLOCK));
-            return;
-        }
-        insertBefore(call, new InsnNode(call.desc.startsWith("()") ? Opcodes.ACONST_NULL : Opcodes.DUP));
-        insertAfter(
-                call,
-                new LdcInsnNode(Type.getObjectType(call.owner)),
-                callHook(
-                        ClockHooks.class, "resolveNow", "(Ljava/time/ZoneId;" + OBJECT + "Ljava/lang/Class;)" + OBJECT),
-                new TypeInsnNode(Opcodes.CHECKCAST, call.owner));
     }
 
     /** The JVM generates the class of a method reference, and shows it to no transformer. */
     private void rewriteMethodReference(InvokeDynamicInsnNode lambda) {
-        if (!lambda.bsm.getName().equals("metafactory") || !(lambda.bsmArgs[1] instanceof Handle target)) {
+        if (!lambda.bsm.getName().equals("metafactory")
+                || !(lambda.bsmArgs[1] instanceof Handle target)
+                || target.getTag() == Opcodes.H_INVOKESPECIAL) {
             return;
         }
-        String signature = target.getOwner() + "." + target.getName() + target.getDesc();
-        String hookName = findClockHook(signature);
-        if (hookName != null && target.getTag() != Opcodes.H_INVOKESPECIAL) {
-            String descriptor = target.getDesc();
-            if (target.getTag() != Opcodes.H_INVOKESTATIC) {
-                String receiver = target.getOwner().startsWith("java/time/")
-                        ? "Ljava/time/InstantSource;"
-                        : "L" + target.getOwner() + ";";
-                descriptor = "(" + receiver + descriptor.substring(1);
+        boolean isStatic = target.getTag() == Opcodes.H_INVOKESTATIC;
+        Handle hook = findClockHook(target.getOwner(), target.getName(), target.getDesc(), isStatic);
+        if (hook != null) {
+            if (!isStatic) {
+                // A captured receiver must have exactly the type of the hook's parameter.
+                String receiver = Type.getArgumentTypes(hook.getDesc())[0].getDescriptor();
                 lambda.desc = lambda.desc.replaceFirst("\\(L[^;]+;", "(" + receiver);
             }
-            lambda.bsmArgs[1] = new Handle(
-                    Opcodes.H_INVOKESTATIC, Type.getInternalName(ClockHooks.class), hookName, descriptor, false);
+            lambda.bsmArgs[1] = hook;
             hasChanged = true;
-        } else if (target.getDesc().startsWith("()")
-                && NOW_METHOD.matcher(signature).matches()) {
-            Object[] arguments = lambda.bsmArgs.clone();
-            arguments[1] = new Handle(
-                    Opcodes.H_INVOKESTATIC,
-                    target.getOwner(),
-                    "now",
-                    "(" + CLOCK + target.getDesc().substring(1),
-                    false);
-            insertAfter(
-                    lambda,
-                    callHook(ClockHooks.class, "findVirtualClock", "()" + CLOCK),
-                    new InvokeDynamicInsnNode(
-                            lambda.name, "(" + CLOCK + lambda.desc.substring(1), lambda.bsm, arguments),
-                    callHook(ClockHooks.class, "selectReference", "(" + OBJECT + OBJECT + ")" + OBJECT),
-                    new TypeInsnNode(
-                            Opcodes.CHECKCAST, Type.getReturnType(lambda.desc).getInternalName()));
-        } else if (ThreadHooks.needsCheck(target.getOwner(), target.getName(), target.getDesc())) {
-            List<AbstractInsnNode> code = copyOperands(lambda.desc, target.getOwner() + "." + target.getName());
-            code.addAll(restoreOperands(lambda.desc));
-            insertBefore(lambda, code.toArray(AbstractInsnNode[]::new));
-            insertAfter(
-                    lambda,
-                    callHook(ThreadHooks.class, "wrapReference", "([" + OBJECT + STRING + OBJECT + ")" + OBJECT),
-                    new TypeInsnNode(
-                            Opcodes.CHECKCAST, Type.getReturnType(lambda.desc).getInternalName()));
         }
     }
 
-    private @Nullable String findClockHook(String signature) {
-        String hookName = HOOKS_BY_METHOD.get(signature);
-        return scope == Scope.RESILIENCE4J && "getNanoTime".equals(hookName) ? "getPolicyNanoTime" : hookName;
-    }
-
-    /** Moves the operands of {@code descriptor} to unused variables, and pushes an array of its references and {@code methodName}. */
-    private List<AbstractInsnNode> copyOperands(String descriptor, String methodName) {
-        Type[] types = Type.getArgumentTypes(descriptor);
-        List<AbstractInsnNode> code = new ArrayList<>();
-        for (int index = types.length - 1; index >= 0; index--) {
-            code.add(createOperandAccess(types[index], Opcodes.ISTORE, index));
+    private @Nullable Handle findClockHook(String owner, String name, String descriptor, boolean isStatic) {
+        // A compiler may name a subtype as the owner of this final method.
+        String declaringClass = name.equals("wait") && !isStatic ? "java/lang/Object" : owner;
+        String hookName = HOOKS_BY_METHOD.get(declaringClass + "." + name + descriptor);
+        if (hookName == null || REAL_CLOCK_CLASS.matcher(className).matches()) {
+            return null;
         }
-        code.add(new LdcInsnNode(types.length));
-        code.add(new TypeInsnNode(Opcodes.ANEWARRAY, "java/lang/Object"));
-        for (int index = 0; index < types.length; index++) {
-            if (isReference(types[index])) {
-                code.add(new InsnNode(Opcodes.DUP));
-                code.add(new LdcInsnNode(index));
-                code.add(createOperandAccess(types[index], Opcodes.ILOAD, index));
-                code.add(new InsnNode(Opcodes.AASTORE));
-            }
-        }
-        code.add(new LdcInsnNode(methodName.replace('/', '.')));
-        return code;
-    }
-
-    private List<AbstractInsnNode> restoreOperands(String descriptor) {
-        Type[] types = Type.getArgumentTypes(descriptor);
-        List<AbstractInsnNode> code = new ArrayList<>();
-        for (int index = 0; index < types.length; index++) {
-            code.add(createOperandAccess(types[index], Opcodes.ILOAD, index));
-        }
-        return code;
-    }
-
-    private VarInsnNode createOperandAccess(Type type, int opcode, int index) {
-        return new VarInsnNode(type.getOpcode(opcode), method.maxLocals + 2 * index);
+        return new Handle(
+                Opcodes.H_INVOKESTATIC,
+                Type.getInternalName(ClockHooks.class),
+                scope == Scope.RESILIENCE4J && hookName.equals("getNanoTime") ? "getPolicyNanoTime" : hookName,
+                isStatic ? descriptor : "(L" + declaringClass + ";" + descriptor.substring(1),
+                false);
     }
 
     private static boolean isReference(Type type) {

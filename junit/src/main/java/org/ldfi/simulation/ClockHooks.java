@@ -1,15 +1,8 @@
 package org.ldfi.simulation;
 
-import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
-import java.time.ZoneId;
-import java.util.Calendar;
-import java.util.Date;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 
 /** Replaces the JDK's clocks and sleeps in instrumented code. In a simulation they are virtual. It is public only for that code. */
 public final class ClockHooks {
@@ -37,56 +30,18 @@ public final class ClockHooks {
                 : getInstant().toEpochMilli();
     }
 
-    public static long getCurrentTimeMs(InstantSource source) {
-        return isReplaced(source) ? getCurrentTimeMs() : source.millis();
-    }
-
-    public static Instant getInstant() {
+    static Instant getInstant() {
         VirtualClock clock = VirtualClock.CURRENT.get();
         return clock == null ? Instant.now() : clock.startInstant().plusMillis(readTimeMs());
     }
 
-    public static Instant getInstant(InstantSource source) {
-        return isReplaced(source) ? getInstant() : source.instant();
+    /** The JDK has read {@code realTimeMs} from the system's clock. */
+    static long resolveTimeMs(long realTimeMs) {
+        return isSimulatedRead() ? getCurrentTimeMs() : realTimeMs;
     }
 
-    /** Returns null outside a simulation. */
-    public static @Nullable Clock findVirtualClock() {
-        return VirtualClock.CURRENT.get() == null ? null : resolveClock(Clock.system(ZoneId.systemDefault()));
-    }
-
-    /** Both arguments are references to {@code now}. {@code virtualReference} has captured {@link #findVirtualClock}. */
-    public static Object selectReference(Object originalReference, Object virtualReference) {
-        return VirtualClock.CURRENT.get() == null ? originalReference : virtualReference;
-    }
-
-    /** {@code realValue} is the result of {@code type}'s {@code now} in {@code zone}, which is null for the default zone. */
-    public static Object resolveNow(@Nullable ZoneId zone, Object realValue, Class<?> type)
-            throws ReflectiveOperationException {
-        if (VirtualClock.CURRENT.get() == null) {
-            return realValue;
-        }
-        Clock clock = Clock.system(zone == null ? ZoneId.systemDefault() : zone);
-        return type.getMethod("now", Clock.class).invoke(null, resolveClock(clock));
-    }
-
-    /** {@code date} has just been created with the real time. */
-    @SuppressWarnings("JavaUtilDate")
-    public static void adjustDate(Date date) {
-        if (VirtualClock.CURRENT.get() != null) {
-            date.setTime(getCurrentTimeMs());
-        }
-    }
-
-    public static Clock resolveClock(Clock clock) {
-        return isReplaced(clock) ? ((InstantSource) ClockHooks::getInstant).withZone(clock.getZone()) : clock;
-    }
-
-    /** {@code calendar} has just been created with the real time. */
-    public static void adjustCalendar(Calendar calendar) {
-        if (VirtualClock.CURRENT.get() != null) {
-            calendar.setTimeInMillis(getCurrentTimeMs());
-        }
+    static Object resolveInstant(Object realInstant) {
+        return isSimulatedRead() ? getInstant() : realInstant;
     }
 
     public static void sleepThread(long durationMs) throws InterruptedException {
@@ -119,13 +74,16 @@ public final class ClockHooks {
         }
     }
 
-    public static void sleepNanos(long durationNanos) {
-        CallContext context = SimulationRun.CURRENT_CONTEXT.get();
-        if (context == null) {
-            LockSupport.parkNanos(durationNanos);
-        } else if (durationNanos > 0) {
-            context.sleep((durationNanos - 1) / NANOS_PER_MS + 1);
+    public static void waitOnMonitor(Object monitor, long timeoutMs) throws InterruptedException {
+        waitOnMonitor(monitor, timeoutMs, 0);
+    }
+
+    @SuppressWarnings("WaitNotInLoop")
+    public static void waitOnMonitor(Object monitor, long timeoutMs, int nanos) throws InterruptedException {
+        if (timeoutMs > 0 || nanos > 0) {
+            ThreadHooks.refuseTimedWait("java.lang.Object.wait");
         }
+        monitor.wait(timeoutMs, nanos);
     }
 
     /** Only the jitter of a policy is seeded, because equal ids in two invocations could hide a duplicate. */
@@ -134,10 +92,11 @@ public final class ClockHooks {
         return context != null && PolicyHooks.isComputingInterval() ? context.drawJitter() : Math.random();
     }
 
-    private static boolean isReplaced(@Nullable InstantSource source) {
-        return source != null
-                && VirtualClock.CURRENT.get() != null
-                && (Clock.systemUTC().getClass().isInstance(source) || source.equals(InstantSource.system()));
+    private static boolean isSimulatedRead() {
+        return VirtualClock.CURRENT.get() != null
+                && JdkCall.findSimulatedCall()
+                        .filter(call -> !call.isFromInitializer())
+                        .isPresent();
     }
 
     /** A definition runs at virtual time 0. */

@@ -8,6 +8,7 @@ import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.security.CodeSource;
 import java.security.ProtectionDomain;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -19,11 +20,17 @@ import org.ldfi.model.Target;
 import org.ldfi.simulation.ClassRewriter.Scope;
 import org.ldfi.simulation.SimulationRun.InvalidUseError;
 
-/** Applies the {@link ClassRewriter} to the classes of this JVM. Outside a simulation, the rewritten code behaves as before. */
+/** Applies the {@link ClassRewriter} and the {@link JdkRewriter} to the classes of this JVM. Outside a simulation, the rewritten code behaves as before. */
 final class Instrumenter implements ClassFileTransformer {
-    /** Test frameworks and loggers. Their threads and their real clock have no effect on the code under test. */
+    /** Test runners and loggers, and the events of Resilience4j. Their threads and their real clock have no effect on the code under test. */
     private static final Pattern TOOL_CLASS = Pattern.compile(
-            "(org/(junit|opentest4j|mockito|jacoco|slf4j|gradle|apache/(maven|logging|log4j))|ch/qos/logback|net/bytebuddy|com/intellij)/.*");
+            "(org/(junit|opentest4j|jacoco|slf4j|gradle|apache/(maven|logging|log4j))|ch/qos/logback|net/bytebuddy|com/intellij"
+                    + "|io/github/resilience4j/\\w+/event)/.*");
+
+    /** Assertions and mocks. They run the handler's code, and may catch its errors or throw them again. */
+    private static final Pattern TEST_LIBRARY_CLASS = Pattern.compile(
+            "org/(junit/((jupiter/api/)?Assert|jupiter/api/timeout/|platform/commons/util/(Exception|Unrecoverable|Preemptive))"
+                    + "|testng/Assert|assertj/core/|hamcrest/MatcherAssert|mockito/).*|kotlin/test/.*");
 
     /** A directory of classes, or a jar that Maven or Gradle has built. */
     private static final Pattern PROJECT_LOCATION = Pattern.compile(".*/((target|build/libs)/[^/]+\\.jar)?");
@@ -31,6 +38,14 @@ final class Instrumenter implements ClassFileTransformer {
     private static final Set<String> OWN_LOCATIONS = Stream.of(Target.class, LocalCampaign.class, Instrumenter.class)
             .map(type -> getLocation(type.getProtectionDomain()))
             .collect(Collectors.toUnmodifiableSet());
+
+    private static final ClassValue<Boolean> IS_SIMULATED_BY_CLASS = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return type.getClassLoader() != null
+                    && findScope(type.getName().replace('.', '/'), getLocation(type.getProtectionDomain())) != null;
+        }
+    };
 
     private static boolean isInstalled;
     private static volatile @Nullable String failure;
@@ -46,13 +61,15 @@ final class Instrumenter implements ClassFileTransformer {
         // The first use loads the classes of the rewriter, which must not happen inside a transformer.
         needsRewrite(LocalCampaign.class);
         ClassRewriter.rewriteClass(readClassFile(Simulation.class), Scope.PROJECT);
-        instrumentation.addTransformer(new Instrumenter(), true);
-        Class<?>[] classes = Stream.<Class<?>>of(instrumentation.getAllLoadedClasses())
-                .filter(type -> instrumentation.isModifiableClass(type) && needsRewrite(type))
-                .toArray(Class<?>[]::new);
         try {
-            instrumentation.retransformClasses(classes);
-        } catch (UnmodifiableClassException e) {
+            List<Class<?>> classes = JdkRewriter.loadClasses();
+            JdkRewriter.defineBridge(instrumentation);
+            instrumentation.addTransformer(new Instrumenter(), true);
+            Stream.<Class<?>>of(instrumentation.getAllLoadedClasses())
+                    .filter(type -> instrumentation.isModifiableClass(type) && needsRewrite(type))
+                    .forEach(classes::add);
+            instrumentation.retransformClasses(classes.toArray(Class<?>[]::new));
+        } catch (UnmodifiableClassException | ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }
         isInstalled = true;
@@ -65,6 +82,11 @@ final class Instrumenter implements ClassFileTransformer {
         }
     }
 
+    /** Returns whether the clocks and threads of {@code type} belong to a simulation that calls it. */
+    static boolean isSimulatedClass(Class<?> type) {
+        return IS_SIMULATED_BY_CLASS.get(type);
+    }
+
     @Override
     public byte @Nullable [] transform(
             @Nullable ClassLoader loader,
@@ -72,6 +94,9 @@ final class Instrumenter implements ClassFileTransformer {
             @Nullable Class<?> loadedClass,
             @Nullable ProtectionDomain domain,
             byte[] classFile) {
+        if (loader == null) {
+            return name != null && JdkRewriter.needsHooks(name) ? rewriteJdkClass(name, classFile) : null;
+        }
         Scope scope = name == null ? null : findScope(loader, name, domain);
         return name == null || scope == null ? null : rewriteClass(name, classFile, scope);
     }
@@ -101,6 +126,16 @@ final class Instrumenter implements ClassFileTransformer {
         }
     }
 
+    private static byte @Nullable [] rewriteJdkClass(String name, byte[] classFile) {
+        try {
+            return JdkRewriter.rewriteClass(classFile);
+        } catch (RuntimeException e) {
+            failure = "cannot instrument the class " + name + " of JDK " + Runtime.version() + ": " + e
+                    + "; use an earlier JDK, or upgrade ldfi";
+            return null;
+        }
+    }
+
     /** Returns no bytes for a generated class. */
     private static byte[] readClassFile(Class<?> type) {
         try (InputStream input = type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
@@ -116,14 +151,18 @@ final class Instrumenter implements ClassFileTransformer {
             return null;
         }
         String location = getLocation(domain);
-        if (location.isEmpty() || location.startsWith("jrt:") || OWN_LOCATIONS.contains(location)) {
+        return location.isEmpty() ? null : findScope(name, location);
+    }
+
+    private static @Nullable Scope findScope(String name, String location) {
+        if (location.startsWith("jrt:") || OWN_LOCATIONS.contains(location)) {
             return null;
-        } else if (name.equals(ClassRewriter.MOCK_HANDLER_CLASS) || StateHooks.isAssertionClass(name)) {
+        } else if (TEST_LIBRARY_CLASS.matcher(name).matches()) {
             return Scope.TEST_LIBRARY;
-        } else if (name.startsWith("io/github/resilience4j/")) {
-            return Scope.RESILIENCE4J;
         } else if (TOOL_CLASS.matcher(name).matches()) {
             return null;
+        } else if (name.startsWith("io/github/resilience4j/")) {
+            return Scope.RESILIENCE4J;
         }
         return PROJECT_LOCATION.matcher(location).matches() ? Scope.PROJECT : Scope.LIBRARY;
     }

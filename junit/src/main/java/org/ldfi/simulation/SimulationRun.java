@@ -47,8 +47,6 @@ final class SimulationRun {
     @Nullable
     Long breakerJitterPosition;
 
-    ThreadHooks.@Nullable TimedWait timedWait;
-
     private final Simulation simulation;
     /** Gets each invalid use, including one after the end of the run. */
     private final Consumer<Error> errorListener;
@@ -111,7 +109,8 @@ final class SimulationRun {
         if (firstError != null) {
             throw firstError;
         }
-        failure = failure == null ? context.failedAssertion : failure;
+        failure =
+                failure == null ? context.failedAssertions.stream().findFirst().orElse(null) : failure;
         root.result = failure == null ? testCounters(context) : Failures.describeFailure(failure);
     }
 
@@ -229,7 +228,7 @@ final class SimulationRun {
         if (context.hasCrashed()) {
             return context;
         }
-        if (context.failedAssertion != null) {
+        if (!context.failedAssertions.isEmpty()) {
             incrementCounter(ASSERTION_COUNTER);
             context.addLeaf("assertion", new SpanKind.CounterAdd(ASSERTION_COUNTER), "ok");
         }
@@ -248,11 +247,9 @@ final class SimulationRun {
             return new Response("error", e);
         } catch (Exception | AssertionError e) {
             exceptions.add(e);
-            for (Throwable related : Failures.listThrowables(e)) {
-                if (related instanceof AssertionError assertion) {
-                    context.failedAssertion = assertion;
-                }
-            }
+            Failures.listThrowables(e).stream()
+                    .filter(AssertionError.class::isInstance)
+                    .forEach(context.failedAssertions::add);
             return new Response("error", e);
         } catch (Error e) {
             // A future or a fallback of the caller may catch it.
@@ -260,23 +257,13 @@ final class SimulationRun {
             throw e;
         } finally {
             CURRENT_CONTEXT.set(outerContext);
-            if (context.failedAssertion != null && !exceptions.contains(context.failedAssertion)) {
-                exceptions.add(context.failedAssertion);
-            }
+            context.failedAssertions.stream()
+                    .filter(assertion -> !exceptions.contains(assertion))
+                    .forEach(exceptions::add);
             if (context.hasPendingBranch) {
                 recordInvalidUse(PENDING_BRANCH_MESSAGE);
             }
-            checkTimedWait();
         }
-    }
-
-    /** Records an invalid use if the handler's last call with a real timeout has blocked. */
-    void checkTimedWait() {
-        if (timedWait != null && timedWait.hasBlocked()) {
-            recordInvalidUse("a handler has blocked in " + timedWait.methodName()
-                    + ", whose timeout is on the real clock; use sleep, runWithDeadline or startBranch of CallContext");
-        }
-        timedWait = null;
     }
 
     Set<String> getAssertedCounters() {
@@ -299,7 +286,6 @@ final class SimulationRun {
             throw recordInvalidUse(
                     "a CallContext was used outside its handler or on another thread; a branch must use its own context");
         }
-        checkTimedWait();
         if (context.hasCrashed()) {
             throw new CrashError();
         }

@@ -5,8 +5,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Shows a run the state that no handler captures, and the assertions whose errors are caught. It is public only for instrumented code. */
 public final class StateHooks {
-    private static final Pattern ASSERTION_CLASS =
-            Pattern.compile("org.(junit.(jupiter.api.)?Assert|assertj.core.|hamcrest.MatcherAssert).*");
+    /** The frames between {@link #recordMockCall} and the code that has called a collection or a circuit breaker. */
+    private static final Pattern SPY_CLASS = Pattern.compile("(org\\.mockito\\.internal|java\\.util)\\..*|"
+            + StateHooks.class.getName() + "|" + SharedObjects.BREAKER_CLASS);
+
+    private static final Pattern INSPECTING_CLASS =
+            Pattern.compile(StateHooks.class.getPackageName() + "\\.(Captures|SimulatedBreaker|BreakerReplay)");
 
     private StateHooks() {}
 
@@ -25,38 +29,44 @@ public final class StateHooks {
         }
     }
 
-    /** Mockito keeps the invocations and the stubs of a mock outside its fields. */
-    public static void recordMockCall() {
+    /**
+     * Mockito keeps the invocations and the stubs of a mock outside its fields. Returns false if ldfi itself reads a spy, which must neither
+     * record that call nor answer it with a stub.
+     */
+    public static boolean recordMockCall() {
         CallContext context = SimulationRun.CURRENT_CONTEXT.get();
-        if (context != null && !context.isClient()) {
-            context.getRun().isStructured = false;
+        if (context == null) {
+            return true;
+        } else if (isInspectingSpy()) {
+            return false;
         }
+        context.getRun().isStructured &= context.isClient();
+        return true;
     }
 
     public static void recordThrow(@Nullable Object thrown) {
         if (thrown instanceof AssertionError error) {
             CallContext context = SimulationRun.CURRENT_CONTEXT.get();
-            // Only the first throw shows where the assertion is. The enclosing one may throw the error again.
-            if (context != null
-                    && context.failedAssertion == null
-                    && context.thrownAssertions.add(error)
-                    && !isInsideOtherAssertion()) {
-                context.failedAssertion = error;
+            if (context != null) {
+                context.failedAssertions.add(error);
             }
         }
     }
 
-    /** {@code name} has dots or slashes. */
-    static boolean isAssertionClass(String name) {
-        return ASSERTION_CLASS.matcher(name).matches();
+    /** An assertion such as {@code assertThrows} or {@code anySatisfy} has caught {@code caught}, and throws an error if that is a failure. */
+    public static void recordCatch(Object caught) {
+        CallContext context = SimulationRun.CURRENT_CONTEXT.get();
+        if (context != null && !context.failedAssertions.isEmpty()) {
+            context.failedAssertions.removeAll(Failures.listThrowables((Throwable) caught));
+        }
     }
 
-    /** An enclosing assertion, such as {@code assertThrows} or {@code anySatisfy}, decides whether the error is a failure. */
-    private static boolean isInsideOtherAssertion() {
-        return StackWalker.getInstance(StackWalker.Option.SHOW_HIDDEN_FRAMES)
+    private static boolean isInspectingSpy() {
+        return StackWalker.getInstance()
                 .walk(frames -> frames.map(StackWalker.StackFrame::getClassName)
-                        .dropWhile(name -> name.equals(StateHooks.class.getName()) || isAssertionClass(name))
-                        .takeWhile(name -> !name.equals(SimulationRun.class.getName()))
-                        .anyMatch(StateHooks::isAssertionClass));
+                        .dropWhile(SPY_CLASS.asMatchPredicate())
+                        .findFirst())
+                .filter(INSPECTING_CLASS.asMatchPredicate())
+                .isPresent();
     }
 }

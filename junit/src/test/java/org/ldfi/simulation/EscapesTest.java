@@ -2,13 +2,19 @@ package org.ldfi.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeout;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.ldfi.simulation.Resilience4jTest.runService;
 
+import io.github.resilience4j.circuitbreaker.CircuitBreaker;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
@@ -17,20 +23,33 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.Date;
+import java.util.GregorianCalendar;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Timer;
+import java.util.TimerTask;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.Test;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
@@ -39,6 +58,7 @@ import org.ldfi.model.Request;
 import org.ldfi.simulation.Resilience4jTest.Run;
 import org.mockito.MockedStatic;
 import org.mockito.Mockito;
+import org.slf4j.fixtures.BlockingAppender;
 
 /** Clocks, threads, state and errors that a handler reaches without its {@link CallContext}. */
 class EscapesTest {
@@ -46,6 +66,8 @@ class EscapesTest {
     private static final List<String> CONSTANT_NAMES = List.of("ok");
     private static final List<String> REFUNDS = new ArrayList<>();
     private static final Sleeper STATIC_SLEEPER = Thread::sleep;
+    private static final Clock OFFSET_CLOCK = Clock.offset(Clock.systemUTC(), Duration.ofHours(1));
+    private static final Executor STATIC_EXECUTOR = ForkJoinPool.commonPool()::execute;
     private static int refundCount;
 
     private enum Ledger {
@@ -69,7 +91,14 @@ class EscapesTest {
     @Test
     void eachSleepAdvancesEachClock() {
         Clock clock = Clock.systemUTC();
+        Supplier<Date> dates = Date::new;
         List<LongSupplier> clocksMs = List.of(
+                OFFSET_CLOCK::millis,
+                Clock.tickMillis(ZoneOffset.UTC)::millis,
+                InstantSource.system()::millis,
+                () -> dates.get().getTime(),
+                () -> new GregorianCalendar().getTimeInMillis(),
+                () -> Calendar.getInstance(Locale.forLanguageTag("th-TH")).getTimeInMillis(),
                 () -> System.nanoTime() / 1_000_000,
                 System::currentTimeMillis,
                 clock::millis,
@@ -91,6 +120,7 @@ class EscapesTest {
                 STATIC_SLEEPER,
                 TimeUnit.MILLISECONDS::sleep,
                 durationMs -> Thread.sleep(durationMs - 1, 1),
+                durationMs -> LockSupport.parkNanos(this, durationMs * 1_000_000),
                 durationMs -> LockSupport.parkNanos(durationMs * 1_000_000));
         for (LongSupplier clockMs : clocksMs) {
             for (Sleeper sleeper : sleepers) {
@@ -136,13 +166,13 @@ class EscapesTest {
                 CompletableFuture.<String>failedFuture(new IllegalStateException()))) {
             assertThat(runService(() -> context -> {
                                 boolean hasPermit = new Semaphore(1).tryAcquire(1, TimeUnit.HOURS);
-                                waitWithoutHook();
+                                BlockingAppender.waitForLock();
                                 try {
                                     return future.get(1, TimeUnit.HOURS);
                                 } catch (ExecutionException e) {
                                     return hasPermit ? "ok" : "error";
                                 } finally {
-                                    waitWithoutHook();
+                                    BlockingAppender.waitForLock();
                                 }
                             })
                             .response())
@@ -150,18 +180,53 @@ class EscapesTest {
         }
     }
 
-    /** Parks as a logger's contended lock does, in code that is not instrumented. */
-    private static void waitWithoutHook() throws ReflectiveOperationException {
-        LockSupport.class.getMethod("parkNanos", long.class).invoke(null, 1000L);
+    @Test
+    void loggerKeepsTheRealClockAndItsThreads() {
+        Instant limit = Instant.now().plus(Duration.ofMinutes(15));
+
+        assertThat(runService(() -> context -> {
+                    context.sleep(Duration.ofMinutes(15).toMillis());
+                    return BlockingAppender.appendInBackground().isBefore(limit) ? "real" : "virtual";
+                }))
+                .isEqualTo(new Run("real", true));
+    }
+
+    @Test
+    void timeoutOfAnAssertionIsVirtual() {
+        assertThat(runBehindFallback(context -> assertTimeout(Duration.ofMinutes(1), () -> {
+                            context.sleep(60_001);
+                            return "ok";
+                        }))
+                        .reason())
+                .contains("failed assertions");
     }
 
     @Test
     void workOnAnotherThreadIsRefusedEvenIfTheErrorIsCaught() {
+        // These have their threads already, so none starts in a handler.
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(1, 1, 0, TimeUnit.HOURS, new LinkedBlockingQueue<>());
+        ScheduledThreadPoolExecutor scheduler = new ScheduledThreadPoolExecutor(1);
+        Timer timer = new Timer(true);
+        pool.prestartAllCoreThreads();
+        scheduler.prestartAllCoreThreads();
+        Executor spiedPool = Mockito.spy(pool);
         List<Runnable> handovers = List.of(
                 () -> ForkJoinPool.commonPool().submit(() -> {}),
                 () -> CompletableFuture.supplyAsync(() -> "ok"),
                 () -> new CompletableFuture<>().orTimeout(1, TimeUnit.HOURS),
                 () -> new RetryThread().start(),
+                () -> STATIC_EXECUTOR.execute(() -> {}),
+                () -> ForkJoinTask.adapt(() -> {}).fork(),
+                () -> ForkJoinPool.commonPool().invoke(ForkJoinTask.adapt(() -> {})),
+                () -> StreamSupport.stream(List.of(1).spliterator(), true).toList(),
+                () -> new ExecutorCompletionService<>(pool).submit(() -> "ok"),
+                () -> pool.execute(() -> {}),
+                () -> spiedPool.execute(() -> {}),
+                () -> scheduler.schedule(() -> {}, 1, TimeUnit.HOURS),
+                () -> CompletableFuture.delayedExecutor(1, TimeUnit.HOURS, Runnable::run)
+                        .execute(() -> {}),
+                () -> timer.schedule(Mockito.mock(TimerTask.class), 3_600_000),
+                () -> assertTimeoutPreemptively(Duration.ofHours(1), () -> {}),
                 () -> List.of(new Thread()).forEach(Thread::start),
                 () -> List.of(1).parallelStream().count(),
                 () -> {
@@ -175,6 +240,44 @@ class EscapesTest {
                     }))
                     .hasMessageContainingAll("another thread", "runParallel");
         }
+        assertThat(pool.getTaskCount() + scheduler.getTaskCount()).isZero();
+        pool.shutdown();
+        scheduler.shutdown();
+        timer.cancel();
+    }
+
+    @Test
+    void executorsThatUseNoThreadAreSimulated() {
+        assertThat(runService(() -> {
+                            ScheduledThreadPoolExecutor scheduler = Mockito.mock(ScheduledThreadPoolExecutor.class);
+                            return context -> {
+                                scheduler.schedule(() -> {}, 1, TimeUnit.HOURS);
+                                CompletionService<String> tasks = new ExecutorCompletionService<>(Runnable::run);
+                                tasks.submit(() -> "ok");
+                                return tasks.take().get();
+                            };
+                        })
+                        .response())
+                .isEqualTo("ok");
+    }
+
+    @Test
+    void capturedSpyRecordsOnlyTheCallsOfHandlers() {
+        assertThat(runService(() -> {
+                    List<String> orders = Mockito.spy(new ArrayList<>());
+                    Map<String, String> prices = Mockito.spy(new HashMap<>());
+                    List<?> listeners = Mockito.mock(CopyOnWriteArrayList.class);
+                    CircuitBreaker breaker = Mockito.spy(CircuitBreaker.ofDefaults("billing"));
+                    return context -> {
+                        orders.add("order");
+                        breaker.acquirePermission();
+                        Mockito.verify(orders).add("order");
+                        Mockito.verify(breaker).acquirePermission();
+                        Mockito.verifyNoMoreInteractions(orders, prices, listeners, breaker);
+                        return "ok";
+                    };
+                }))
+                .isEqualTo(new Run("ok", false));
     }
 
     @Test
@@ -191,6 +294,26 @@ class EscapesTest {
         assertThatThrownBy(() -> runService(
                         () -> context -> String.valueOf(new CountDownLatch(1).await(200, TimeUnit.MILLISECONDS))))
                 .hasMessageContainingAll("CountDownLatch.await", "real clock");
+    }
+
+    @Test
+    void waitOnAMonitorOrUntilADeadlineIsRefused() {
+        Object monitor = new Object();
+        List<Sleeper> sleepers = List.of(
+                monitor::wait,
+                timeoutMs -> monitor.wait(timeoutMs, 1),
+                timeoutMs -> TimeUnit.MILLISECONDS.timedWait(monitor, timeoutMs),
+                Thread.currentThread()::join,
+                LockSupport::parkUntil);
+        for (Sleeper sleeper : sleepers) {
+            assertThatThrownBy(() -> runService(() -> context -> {
+                        synchronized (monitor) {
+                            sleeper.sleep(1);
+                        }
+                        return "ok";
+                    }))
+                    .hasMessageContaining("real clock");
+        }
     }
 
     @Test
@@ -239,6 +362,19 @@ class EscapesTest {
                         .exceptionally(error -> "ok")
                         .join(),
                 context -> failInStage(() -> assertThat(1).isZero()).isDone() ? "ok" : "",
+                context -> failInStage(() -> Mockito.verify(Mockito.mock(Runnable.class))
+                                        .run())
+                                .isDone()
+                        ? "ok"
+                        : "",
+                context -> assertDoesNotThrow(
+                        () -> failInStage(() -> assertNotNull(null)).isDone() ? "ok" : ""),
+                context -> failInStage(() -> assertTimeout(Duration.ofHours(1), () -> assertNotNull(null)))
+                                .isDone()
+                        ? "ok"
+                        : "",
+                context ->
+                        failInStage(() -> assertAll(() -> assertNotNull(null))).isDone() ? "ok" : "",
                 context -> {
                     IllegalStateException failure = new IllegalStateException();
                     failure.addSuppressed(new AssertionError());
@@ -255,6 +391,12 @@ class EscapesTest {
                             assertThat(List.of(1, 0))
                                     .anySatisfy(number -> assertThat(number).isZero());
                             assertThrows(AssertionError.class, () -> assertNotNull(null));
+                            Runnable listener = Mockito.mock(Runnable.class);
+                            assertThrows(
+                                    AssertionError.class,
+                                    () -> Mockito.verify(listener, Mockito.timeout(20))
+                                            .run());
+                            Mockito.verify(listener, Mockito.after(200).never()).run();
                             return "ok";
                         })
                         .passed())

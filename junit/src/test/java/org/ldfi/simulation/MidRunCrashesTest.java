@@ -1,9 +1,11 @@
 package org.ldfi.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.lineage.EvidenceChecker;
@@ -52,6 +54,26 @@ class MidRunCrashesTest {
                         .judgement()
                         .outcome())
                 .isEqualTo(Outcome.PASS);
+    }
+
+    /** The fast call crashes the shop only if the slow call has been served, and the crash precedes that call. No run does both. */
+    @Test
+    void crashThatPreventsItsOwnCauseGivesNoEvidence() {
+        SimulationTarget target = new SimulationTarget(simulation -> {
+            List<String> inputs = new ArrayList<>();
+            simulation.addService("shop", 1, context -> String.valueOf(inputs.add(context.getInput())));
+            simulation.setClient(context -> context.runParallel(
+                            branch -> {
+                                branch.sleep(20);
+                                return callShop(branch, "slow");
+                            },
+                            branch -> inputs.isEmpty() ? "skipped" : callShop(branch, "fast"))
+                    .toString());
+        });
+        FaultSet faults = FaultSet.parse(List.of("crash-during:shop.parallel1-1@1"));
+
+        assertThatThrownBy(() -> target.run(new Experiment(1, Request.EMPTY, faults)))
+                .hasMessageContaining("no stable order");
     }
 
     private static String callShop(CallContext context, String input) {

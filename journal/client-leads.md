@@ -1,0 +1,39 @@
+# The leads on the JUnit library and on target commands
+
+An independent model tester of 0.6.0 left these leads, and the project's records had three open rows. This is what became of each.
+
+| lead | result |
+| --- | --- |
+| `getRandom` gives two invocations one key | The manual and the message for differing runs now name a counter for ids. |
+| A misspelt counter in Python passes | [Fixed](bugs/python-misspelt-counter-passes.md). |
+| A null input, or an `Error`, behind a fallback | [Fixed](bugs/junit-fallback-hides-error.md). |
+| A breaker ignores a duration that code passes | Fixed: `SimulatedBreaker.recordOutcome` records it. |
+| `@LdfiTest` on a test template | Refused with its alternatives (`EscapedRunsTest.testTemplateIsRefusedWithItsAlternatives`). |
+| `INCOMPLETE` without the fault set | Fixed for `@LdfiTest` (`EscapedRunsTest.blockedHandlerFailsOnlyItsOwnTest`). Without JUnit, `SimulationTarget.findAbortedRun` has the set. |
+| An `rpc` span that ends before it starts passes | Refuted. The whole-run search predicts nothing from times, and in a structured trace such a span withdraws the predictions. |
+| `setAuditCount(-1)` | It is an input error. |
+| A `ThreadLocal` or a mutable enum counts as immutable | Fixed in `Captures` (the enum is in `EscapesTest.stateOutsideTheCapturedFieldsIsNotPredicted`). |
+| Resilience4j 1.x breaks every test | Fixed: a simulation runs with 1.7.1 on the class path. |
+| The JIT drops an exception's message | Fixed (`CallContextTest.reasonOmitsAMessageThatCompiledCodeDrops`). |
+| A warm start keeps a stale latency | [Fixed](bugs/warm-start-keeps-callee-latency.md). |
+| Resuming `SimulationCommand` | Refuted: a campaign that was stopped after 20 experiments and resumed ended like a whole one, with 194 experiments and one finding. |
+| JDK 21 and later | The module's tests pass on JDK 25. So do 36 model-written cases with Guava, Truth, Failsafe, Caffeine and Mockito 5.20, with its agent first and in a parallel suite. JDK 21 was not available. |
+
+## A rare breach of a promise can pass
+
+No fix is possible. Take an honest target, and any fault set that a passing campaign has not run. A second target that fails under that set, and equals the first otherwise, gives the campaign the same
+answers, so it passes too. Only running every set excludes it, and a target gets that by declaring no promise. No new independent targets were written for this entry.
+
+## "No stable order" under a mid-run crash
+
+Handlers see a shared object in the order of their calls, and a crash in the order of virtual time. Let a slow branch call the shop at 20 ms, and let a later branch call it at 0 ms only if
+it sees the slow call's effect. A crash during the fast call prevents the slow call, and so its own cause. No run satisfies both orders, so no choice of passes can give a
+verdict (`MidRunCrashesTest.crashThatPreventsItsOwnCauseGivesNoEvidence`). Keeping the crash of an earlier pass would report a crash that no attempt explains.
+
+A scheduler with a thread for each handler would remove the first order. That changes what each existing test with a shared object sees, and was not attempted. The bug stays open, and gives no wrong verdict.
+
+## A named file that only runs with faults write
+
+A file's metadata does not name its writer. Nor does inotify, fanotify needs privileges, and a scan of open descriptors misses an append that has closed its file. So the target's write equals a deployment
+in place. Repeating the experiment, to see whether the file changes again, was rejected on paper: a target that writes a row once would still be refused, and a copy in progress would count as
+output and let two builds into one verdict. The bug stays open, and `touch` declares the output.
