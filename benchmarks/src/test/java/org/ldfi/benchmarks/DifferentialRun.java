@@ -68,6 +68,7 @@ public final class DifferentialRun implements Callable<Integer> {
         MANY_CLASSES,
         MANY_SETS,
         MID_RUN_CRASHES,
+        TELEMETRY,
         VERSION_2;
 
         DifferentialCase generateCase(long seed) {
@@ -76,6 +77,7 @@ public final class DifferentialRun implements Callable<Integer> {
                 case EXTENDED -> DifferentialCase.generateExtendedCase(seed);
                 case MANY_CLASSES -> DifferentialCase.generateManyClassCase(seed);
                 case MANY_SETS -> DifferentialCase.generateManySetCase(seed);
+                case TELEMETRY -> DifferentialCase.generateTelemetryCase(seed);
                 case WRITES -> DifferentialCase.generateWriteCase(seed);
                 case COUNTERS -> DifferentialCase.generateCounterCase(seed);
                 case VERSION_2 -> DifferentialCase.generateVersion2Case(seed);

@@ -78,6 +78,14 @@ public record DifferentialCase(long seed, Mesh mesh, SearchOptions options, Opac
         return generateCase(seed, random, WriteMeshGenerator.generateMesh(random), 3, FaultKind.DEFAULTS);
     }
 
+    /** A case in which many sets lose their spans, for several request classes. Its seed is even, so that no probe replaces their runs. */
+    public static DifferentialCase generateTelemetryCase(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Mesh mesh = TelemetryMeshGenerator.generateMesh(random);
+        List<FaultKind> kinds = random.nextInt(6) == 0 ? FaultKind.EMULATED : FaultKind.DEFAULTS;
+        return generateCase(2 * seed, random, mesh, random.nextInt(8) == 0 ? 3 : 2, kinds);
+    }
+
     /** A case with up to 128 request classes, whose runs differ in their calls and durations. */
     public static DifferentialCase generateManyClassCase(long seed) {
         SplittableRandom random = new SplittableRandom(seed);

@@ -171,7 +171,7 @@ public final class Lineage {
         addNewTests(List.of(evidence), observation);
 
         if (root == null) {
-            LossLocator.locateLoss(evidence.spans()).ifPresent(observation::setLostSpans);
+            LossLocator.locateLoss(filter.addGivenFaults(experiment), evidence).ifPresent(observation::setLostSpans);
         } else if (evidence.structured()) {
             long key = partition.getGraphKey(experiment.seed(), experiment.request(), evidence.attributesTraced());
             try {

@@ -9,7 +9,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.lineage.graph.proto.LostSpans;
+import org.ldfi.model.Evidence;
+import org.ldfi.model.Experiment;
 import org.ldfi.model.Span;
 import org.ldfi.model.SpanKind;
 
@@ -17,8 +20,27 @@ import org.ldfi.model.SpanKind;
 final class LossLocator {
     private LossLocator() {}
 
-    /** Returns the client's attempts that lost spans below them, or nothing if the client's own spans are lost. */
-    static Optional<LostSpans> locateLoss(List<Span> spans) {
+    /**
+     * Returns nothing if the client's own spans are lost.
+     *
+     * @param experiment with the given faults
+     */
+    static Optional<LostSpans> locateLoss(Experiment experiment, Evidence evidence) {
+        return findAttempts(evidence.spans()).map(attempts -> {
+            LostSpans.Builder lost = LostSpans.newBuilder().addAllAttempts(attempts);
+            // A crash in mid-run is state that outlives a stage. The notes of real services add to their causes.
+            if (evidence.structured()
+                    && evidence.notes() == null
+                    && !experiment.faults().hasMidRunCrash()) {
+                RootSuffix.describeSuffix(EvidenceChecker.checkEvidence(experiment, evidence), attempts)
+                        .ifPresent(lost::setSuffix);
+            }
+            return lost.build();
+        });
+    }
+
+    /** Returns the client's attempts that lost spans below them. */
+    private static Optional<Set<String>> findAttempts(List<Span> spans) {
         Map<Long, List<Span>> childrenByParent = spans.stream().collect(Collectors.groupingBy(Span::parent));
         List<Span> roots = childrenByParent.getOrDefault(Span.NO_PARENT, List.of());
         if (roots.size() != 1 || spans.stream().map(Span::id).distinct().count() != spans.size()) {
@@ -41,6 +63,6 @@ final class LossLocator {
                 attempts.add(attempt);
             }
         }
-        return Optional.of(LostSpans.newBuilder().addAllAttempts(attempts).build());
+        return Optional.of(attempts);
     }
 }

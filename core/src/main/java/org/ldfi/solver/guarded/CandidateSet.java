@@ -23,6 +23,9 @@ final class CandidateSet {
     private int rejectedCount;
     private final List<Candidate> candidates = new ArrayList<>();
     private final Set<IncompleteRuns.Key> candidateKeys = new HashSet<>();
+    /** What the runs of the witnesses will probably stand for, so that it needs no witness of its own. */
+    private final Set<SharedRuns.Key> sharedKeys = new HashSet<>();
+
     private final Long2IntOpenHashMap witnessCounts = new Long2IntOpenHashMap();
     private @Nullable Candidate blocking;
 
@@ -67,7 +70,9 @@ final class CandidateSet {
 
     /** Returns whether the injected faults, which reach {@code hypotheses}, are worth a run. */
     boolean isWorthRunning(int classIndex, List<Derivation.Hypothesis> hypotheses) {
-        if (workspace.incompleteRuns.isIncompletePack(classIndex, workspace.scenario.getInjectedFaults())) {
+        if (workspace.incompleteRuns.isIncompletePack(classIndex, workspace.scenario.getInjectedFaults())
+                || (!sharedKeys.isEmpty()
+                        && sharedKeys.contains(workspace.incompleteRuns.predictSharedKey(classIndex)))) {
             return false;
         }
         if (workspace.mayHideOpaqueChild(workspace.scenario.getInjectedFaults())
@@ -103,6 +108,10 @@ final class CandidateSet {
             return false;
         }
         claims.forEach(this::markWitnessed);
+        SharedRuns.Key sharedKey = workspace.incompleteRuns.predictSharedKey(classIndex);
+        if (sharedKey != null) {
+            sharedKeys.add(sharedKey);
+        }
         return candidates.add(new Candidate(
                 classIndex,
                 faults,

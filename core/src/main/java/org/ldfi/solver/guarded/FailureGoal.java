@@ -42,7 +42,7 @@ final class FailureGoal implements Goal {
     void addSets(Job job, AnswerBuilder answer) {
         addDerivedSets(answer);
         if (!job.hasSubproblem()) {
-            workspace.incompleteRuns.getRuns().forEach((key, runs) -> addIncompleteRuns(key, runs, answer));
+            workspace.incompleteRuns.listFailingSets().forEach(set -> addIncompleteSet(set, answer));
         }
     }
 
@@ -96,11 +96,13 @@ final class FailureGoal implements Goal {
                 set.cause()));
     }
 
-    private void addIncompleteRuns(IncompleteRuns.Key key, List<IncompleteRuns.Coverage> runs, AnswerBuilder answer) {
-        IntList faults = new IntArrayList(key.faults());
+    private void addIncompleteSet(IncompleteRuns.FailingSet set, AnswerBuilder answer) {
+        IntList faults = new IntArrayList(set.faults());
         workspace.scenario.replaceInjected(faults);
-        if (isMinimal(key.classIndex())) {
-            runs.forEach(coverage -> answer.message
+        BitSet classes = new BitSet();
+        set.classes().intStream().filter(this::isMinimal).forEach(classes::set);
+        if (!classes.isEmpty()) {
+            set.listCoverages(() -> workspace.listRequests(classes)).forEach(coverage -> answer.message
                     .addIncompleteSetsBuilder()
                     .setSeed(workspace.domain.seed())
                     .setRequests(SolverCodec.encodeBitSet(coverage.requests()))

@@ -9,6 +9,7 @@ import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
+import org.ldfi.solver.RequestGroups;
 import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.diagram.SetLabel;
 import org.ldfi.solver.guarded.family.FamilySearch;
@@ -95,16 +96,12 @@ final class FamilySolver implements FamilySearch.Listener {
                     }
                 });
         // These are reported with the causes of their runs.
-        workspace.incompleteRuns.getRuns().keySet().forEach(key -> {
-            BitSet classes = new BitSet();
-            classes.set(key.classIndex());
-            known.addProduct(
-                    key.faults()
+        workspace.incompleteRuns.listFailingSets().forEach(set -> known.addProduct(
+                    set.faults()
                             .intStream()
                             .mapToObj(fault -> List.of(workspace.sites.toFault(fault)))
                             .toList(),
-                    classes);
-        });
+                    RequestGroups.toBitSet(set.classes())));
         return known.build();
     }
 

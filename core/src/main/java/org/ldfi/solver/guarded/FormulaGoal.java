@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,14 +24,17 @@ import org.ldfi.solver.guarded.proto.Job;
  */
 final class FormulaGoal implements Goal {
     private final Workspace workspace;
-    private final int classIndex;
+    private final List<IntSet> incompleteSets;
     private final Int2IntMap variablesByFault = new Int2IntOpenHashMap();
     private final List<Fault> faults = new ArrayList<>();
     private final List<int[]> clauses = new ArrayList<>();
 
     private FormulaGoal(Workspace workspace, int classIndex) {
         this.workspace = workspace;
-        this.classIndex = classIndex;
+        incompleteSets = workspace.incompleteRuns.listFailingSets().stream()
+                .filter(set -> set.classes().contains(classIndex))
+                .map(IncompleteRuns.FailingSet::faults)
+                .toList();
     }
 
     /** Requires that no set of at most {@code size} faults still needs an experiment. Returns nothing past {@code workLimit}. */
@@ -58,9 +62,9 @@ final class FormulaGoal implements Goal {
     @Override
     public IntList listRequiredBranches() {
         IntSortedSet required = new IntRBTreeSet();
-        for (IncompleteRuns.Key key : workspace.incompleteRuns.getRuns().keySet()) {
-            if (key.classIndex() == classIndex && key.faults().containsAll(workspace.scenario.getInjectedFaults())) {
-                key.faults().intStream().filter(workspace.scenario::isUndecided).forEach(required::add);
+        for (IntSet set : incompleteSets) {
+            if (set.containsAll(workspace.scenario.getInjectedFaults())) {
+                set.intStream().filter(workspace.scenario::isUndecided).forEach(required::add);
             }
         }
         return new IntArrayList(required);

@@ -2,6 +2,7 @@ package org.ldfi.solver.guarded;
 
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,6 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.SharedRuleCache;
+import org.ldfi.lineage.graph.proto.IncompleteRun;
 import org.ldfi.solver.guarded.bounds.Bound;
 import org.ldfi.solver.guarded.bounds.ConditionAnalysis;
 import org.ldfi.solver.guarded.bounds.TestConditions;
@@ -32,6 +34,7 @@ final class GraphCache {
     private final Map<List<Integer>, KnownSets> knownSets = new ConcurrentHashMap<>();
     private final Map<Integer, Program> programsByDomain = new ConcurrentHashMap<>();
     private final Map<Integer, Double> derivedSetCountsBySize = new ConcurrentHashMap<>();
+    private final Map<IncompleteRun, BitSet> sharedClassesByRun = new ConcurrentHashMap<>();
     private int reachedFaultCount = -1;
     private @Nullable ConditionAnalysis conditionAnalysis;
     private @Nullable TestConditions countersOnlyConditions;
@@ -116,11 +119,17 @@ final class GraphCache {
                 List.of(domainIndex, job.getSize(), job.getKnowsSmallerSets() ? 1 : 0), absent -> loader.get());
     }
 
+    /** Returns the classes that {@code run} stands for. Callers do not change them. */
+    BitSet getSharedClasses(IncompleteRun run, Supplier<BitSet> deriver) {
+        return sharedClassesByRun.computeIfAbsent(run, absent -> deriver.get());
+    }
+
     /** Forgets what depends on the whole graph. Call it after each merge. */
     synchronized void clearGraphValues() {
         getBoundCaches().witnessPathMapsBySize.clear();
         derivedSetCountsBySize.clear();
         knownSets.clear();
+        sharedClassesByRun.clear();
         programsByDomain.clear();
         conditionAnalysis = null;
         countersOnlyConditions = null;

@@ -13,6 +13,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.ContractViolationException;
 import org.ldfi.lineage.graph.Derivation;
@@ -25,7 +28,8 @@ import org.ldfi.model.FaultSet;
  * hypotheses that it reached stay open.
  *
  * <p>Such a run stands for its whole request class only if lineage derives the spans that it lost. Otherwise they may
- * hold an attribute test that nobody has seen, and the set must run for each distinct request of the class.
+ * hold an attribute test that nobody has seen, and the set must run for each distinct request of the class. {@link SharedRuns}
+ * extends a run to other classes.
  */
 final class IncompleteRuns {
     /** A hypothesis gets this many more witnesses for each one that gave incomplete evidence. */
@@ -42,15 +46,30 @@ final class IncompleteRuns {
      */
     record Coverage(IncompleteRun run, BitSet requests, IntList listedRequests) {}
 
+    /** A set that fails for {@code classes}. Either {@code sharedRun} stands for all of them, or {@code coverages} hold each request of the only one. */
+    record FailingSet(IntSet faults, IntList classes, List<Coverage> coverages, @Nullable IncompleteRun sharedRun) {
+        /** @param requests gives those of the classes that are of interest */
+        List<Coverage> listCoverages(Supplier<BitSet> requests) {
+            return sharedRun == null ? coverages : List.of(new Coverage(sharedRun, requests.get(), IntList.of()));
+        }
+    }
+
     private final Map<Key, List<Coverage>> coverages = new HashMap<>();
     private final Map<Key, List<Coverage>> failingRuns = new LinkedHashMap<>();
     private final Set<Key> incompletePacks = new HashSet<>();
     private final Map<Key, BitSet> uncoveredRequests = new HashMap<>();
     private final Long2IntOpenHashMap failureCounts = new Long2IntOpenHashMap();
     private final Long2IntOpenHashMap packLimits = new Long2IntOpenHashMap();
+    private final Workspace workspace;
+    private final SharedRuns sharedRuns;
+
+    IncompleteRuns(Workspace workspace) {
+        this.workspace = workspace;
+        sharedRuns = new SharedRuns(workspace);
+    }
 
     /** @throws ContractViolationException if complete runs have since shown that one of these must pass */
-    void loadRuns(Workspace workspace) {
+    void loadRuns() {
         for (IncompleteRun run : workspace.domain.incompleteRuns()) {
             FaultSet faultSet = FaultSet.parse(run.getFaultsList());
             IntList faults = workspace.sites.toNumbers(faultSet);
@@ -71,7 +90,7 @@ final class IncompleteRuns {
                 failureCounts.addTo(hypothesis.key(), isCandidate ? 1 : 0);
             }
             if (isCandidate) {
-                addCandidateRun(workspace, new Key(classIndex, new IntOpenHashSet(faults)), run);
+                addCandidateRun(new Key(classIndex, new IntOpenHashSet(faults)), run);
             } else if (faults.size() == faultSet.size()) {
                 incompletePacks.add(new Key(classIndex, new IntOpenHashSet(faults)));
             }
@@ -79,9 +98,29 @@ final class IncompleteRuns {
         }
     }
 
-    /** Returns the sets that fail for a whole class, each with runs that cover each request once. */
-    Map<Key, List<Coverage>> getRuns() {
-        return failingRuns;
+    /** Returns the sets that fail for whole classes. No two of them have the same faults and a class in common. */
+    List<FailingSet> listFailingSets() {
+        List<FailingSet> sets = new ArrayList<>();
+        failingRuns.forEach(
+                (key, runs) -> sets.add(new FailingSet(key.faults(), IntList.of(key.classIndex()), runs, null)));
+        sharedRuns.getRuns().forEach((faults, runs) -> {
+            BitSet listed = new BitSet();
+            for (SharedRuns.SharedRun shared : runs) {
+                IntList classes = IntArrayList.toList(shared.classes().stream()
+                        .filter(classIndex ->
+                                !listed.get(classIndex) && !failingRuns.containsKey(new Key(classIndex, faults))));
+                listed.or(shared.classes());
+                if (!classes.isEmpty()) {
+                    sets.add(new FailingSet(faults, classes, List.of(), shared.run()));
+                }
+            }
+        });
+        return sets;
+    }
+
+    /** As {@link SharedRuns#predictKey}. */
+    SharedRuns.@Nullable Key predictSharedKey(int classIndex) {
+        return sharedRuns.predictKey(classIndex);
     }
 
     /** Returns whether {@code faults} lie outside the campaign's scope and have given incomplete evidence. */
@@ -90,19 +129,24 @@ final class IncompleteRuns {
     }
 
     boolean contains(int classIndex, IntList faults) {
-        return !failingRuns.isEmpty() && failingRuns.containsKey(new Key(classIndex, new IntOpenHashSet(faults)));
+        return sharedRuns.contains(classIndex, faults)
+                || (!failingRuns.isEmpty() && failingRuns.containsKey(new Key(classIndex, new IntOpenHashSet(faults))));
     }
 
-    /** Returns the requests for which to run a set next: its class's first, or twice as many as have run. */
-    IntList listRequestsToRun(Workspace workspace, int classIndex, IntList faults) {
+    /** Returns the requests for which to run a set next: its class's first, or twice as many as have run, and the audit of a shared run. */
+    IntList listRequestsToRun(int classIndex, IntList faults, SplittableRandom random) {
         Key key = new Key(classIndex, new IntOpenHashSet(faults));
         BitSet uncovered =
                 (BitSet) uncoveredRequests.getOrDefault(key, new BitSet()).clone();
-        IntList requests = uncovered.isEmpty() ? IntList.of(workspace.getRequestIndex(classIndex)) : new IntArrayList();
+        IntList requests = uncovered.isEmpty() ? IntArrayList.of(workspace.getRequestIndex(classIndex)) : new IntArrayList();
         while (!uncovered.isEmpty()
                 && requests.size() < 2 * coverages.getOrDefault(key, List.of()).size()) {
             requests.add(uncovered.nextSetBit(0));
             uncovered.andNot(workspace.requestGroups.expandRequest(uncovered.nextSetBit(0)));
+        }
+        if (workspace.isInScope(faults, workspace.options.maxFaults())) {
+            workspace.scenario.replaceInjected(faults);
+            requests.addAll(sharedRuns.chooseAuditRequests(classIndex, random));
         }
         return requests;
     }
@@ -117,13 +161,14 @@ final class IncompleteRuns {
         return packLimits.getOrDefault(hypothesisKey, Integer.MAX_VALUE);
     }
 
-    private void addCandidateRun(Workspace workspace, Key key, IncompleteRun run) {
+    private void addCandidateRun(Key key, IncompleteRun run) {
         BitSet uncovered = uncoveredRequests.computeIfAbsent(key, absent ->
                 (BitSet) workspace.domain.classes().get(key.classIndex()).clone());
         BitSet covered = (BitSet) uncovered.clone();
         Derivation derived = workspace.deriveRun(key.classIndex());
         boolean coversOneGroup =
                 derived.undetermined && !(run.hasLostSpans() && isDerived(run.getLostSpans(), derived));
+        sharedRuns.addRun(run, derived, !coversOneGroup);
         if (coversOneGroup) {
             covered.and(workspace.requestGroups.expandRequest(run.getRequestIndex()));
         }

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.ldfi.lineage.graph.Rule;
 import org.ldfi.model.Fault;
@@ -128,7 +129,8 @@ final class Packer {
                 || !retries.isEmpty()
                 || !workspace.isInScope(pack.faults, workspace.options.maxFaults());
         long durationMs = job.getPredictsDurations() ? predictDurationMs(workspace, pack) : 0;
-        for (int request : workspace.incompleteRuns.listRequestsToRun(workspace, pack.classIndex, pack.faults)) {
+        SplittableRandom random = new SplittableRandom(job.getRandomSeed() + answer.message.getRunsCount());
+        for (int request : workspace.incompleteRuns.listRequestsToRun(pack.classIndex, pack.faults, random)) {
             ProposedRun.Builder run = answer.addRun(workspace, request, pack.faults)
                     .setSize(pack.size)
                     .setPacked(isPacked)

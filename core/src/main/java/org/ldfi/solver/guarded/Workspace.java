@@ -88,8 +88,8 @@ final class Workspace {
         for (int classIndex = 0; classIndex < domain.classes().size(); classIndex++) {
             attributesByClass.add(scenario.evaluateAttributes(options.requests().get(getRequestIndex(classIndex))));
         }
-        incompleteRuns = new IncompleteRuns();
-        incompleteRuns.loadRuns(this);
+        incompleteRuns = new IncompleteRuns(this);
+        incompleteRuns.loadRuns();
     }
 
     /** Returns a workspace for the same domain, with no decision and no goal. */
