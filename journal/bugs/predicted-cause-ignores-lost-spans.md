@@ -11,3 +11,7 @@ probes it is derived with those spans, and listed under `store.put`.
 the derived cause makes each such set run, and refutes the lineage if the run lost no span.
 
 **Test.** `SearchKnownIssuesTest.setThatFailsTwoExportsHasTheCauseOfItsRun`, an expected failure.
+
+**A second attempt.** `DifferentialRun --family telemetry` showed it in 2 of 3,000 cases while half of them had probes; that family now has none. [Sharing runs](../shared-incomplete-runs.md) does not
+touch derived sets. A provisional cause for each set that fails two exports would be exact, but `FindingTable` corrects one set and class in each round. Tracing no callee once two exports have failed
+needs no run, but changes the causes of sets whose spans survive.

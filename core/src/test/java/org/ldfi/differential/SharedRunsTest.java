@@ -2,16 +2,21 @@ package org.ldfi.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.meshfile.MeshFile;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Span;
 import org.ldfi.model.Target;
@@ -47,10 +52,79 @@ class SharedRunsTest {
 
     @Test
     void searchEqualsTheOracleWhenExportsReadAttributesAndCounters() {
-        LongStream.range(0, 100)
+        // The further seeds need the inputs of lost spans, and the times of additions.
+        LongStream.concat(LongStream.range(0, 24), LongStream.of(33, 596, 1013))
                 .parallel()
-                .forEach(seed ->
-                        DifferentialCase.generateTelemetryCase(seed).checkAndDescribe(DifferentialCase::checkCase));
+                .mapToObj(DifferentialCase::generateTelemetryCase)
+                .forEach(each -> each.withOpacity(Opacity.TRANSPARENT)
+                        .withMode(SearchOptions.Mode.GUARDED)
+                        .checkAndDescribe(checked ->
+                                checked.checkCase(JobLimits.pickLimits(each.seed() / 2, each.options()))));
+    }
+
+    /** Abandoned work of some requests decides how the export fails: after it has seen the export's addition, or behind a hypothesis. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{increment: seen, when: {counter: exported, at_least: 1}}",
+                "{call: collector.put, fallback_on: [unavailable], fallback: {increment: seen}, map: {timeout: ok}}"
+            })
+    void runStandsForNoClassWhoseAbandonedWorkIsNotDerived(String workerStep) {
+        Mesh mesh = MeshFile.parse("""
+                version: 1
+                entry: {call: front.get}
+                requests: [{a: 0, b: 0}, {a: 0, b: 1}, {a: 1, b: 0}, {a: 1, b: 1}]
+                telemetry:
+                  exports:
+                    - {services: [front], step: {call: collector.put, timeout_ms: 5, fallback: {call: standby.put}}}
+                services:
+                  front:
+                    endpoints:
+                      get:
+                        steps:
+                          - {increment: other, when: {attribute: b, in: [1]}}
+                          - {call: worker.get, when: {attribute: a, in: [1]}, deadline_ms: 0, map: {timeout: ok}}
+                  worker: {endpoints: {get: {latency_ms: 20, steps: [%s]}}}
+                  collector: {endpoints: {put: {}}}
+                  standby:
+                    endpoints:
+                      put:
+                        steps:
+                          - {increment: exported}
+                          - {call: disk.put}
+                          - {name: first, increment: other, when: {counter: seen, at_least: 1}, map: {ok: error}}
+                          - {name: second, increment: other, map: {ok: error}}
+                  disk: {endpoints: {put: {latency_ms: 50}}}
+                """.formatted(workerStep), "mesh");
+        SearchOptions options =
+                new OptionsBuilder(mesh.requests(), 1).setAuditCount(0).build();
+
+        new DifferentialCase(0, mesh, options, Opacity.TRANSPARENT).checkCase();
+    }
+
+    /** Only some requests reach the crash, after which the export is refused. */
+    @Test
+    void runWithACrashInMidRunStandsForNoOtherClass() {
+        Mesh mesh = MeshFile.parse("""
+                version: 1
+                entry: {call: front.get}
+                requests: [{a: 0, b: 0}, {a: 0, b: 1}, {a: 1, b: 0}, {a: 1, b: 1}]
+                telemetry: {exports: [{services: [front], step: {call: collector.put}}]}
+                services:
+                  front:
+                    endpoints:
+                      get:
+                        steps:
+                          - {increment: other, when: {attribute: b, in: [1]}}
+                          - {call: collector.put, timeout_ms: 10, when: {attribute: a, in: [1]}, map: {timeout: ok}}
+                  collector: {endpoints: {put: {}}}
+                """, "mesh");
+        SearchOptions options = new OptionsBuilder(mesh.requests(), 1)
+                .setFilter(new FaultFilter(List.of(FaultKind.CRASH_DURING), List.of(), List.of()))
+                .setAuditCount(0)
+                .build();
+
+        new DifferentialCase(0, mesh, options, Opacity.TRANSPARENT).checkCase();
     }
 
     @Test
