@@ -11,9 +11,8 @@ export, which no flag affects. Times are those of `RoundBenchmark --job-time-fac
 | `lost-evidence 16`, two faults | Stopped at 813 s. Its 589,824 runs would take 31 hours. | 261 s, 7 rounds, 210 runs |
 | `lost-evidence 16`, three faults | not run | 263 s, 7 rounds, 242 runs |
 
-**The limit is 180 s,** five dependent runs of 36 s: the run without faults, one that shows the export's retry, one that fails the export, and one in which the other
-eight sets run, which only that failure shows to be needed. The first run shows no widget, so one more must precede the faults on the widgets' retries, of which each
-shows the next: four in all. That chain, with the first run, is the longer one.
+**The limit is 144 s,** four dependent runs of 36 s: one without faults that shows the first attempts, one that shows their retries, one that fails the export, and the confirmation of
+that failure. The campaign takes 1.8 times that. Its further rounds show the widgets that the first eight requests do not call, run the other eight sets, and audit the last size.
 
 ## The rule
 

@@ -58,8 +58,8 @@ class SharedRunsTest {
                 .mapToObj(DifferentialCase::generateTelemetryCase)
                 .forEach(each -> each.withOpacity(Opacity.TRANSPARENT)
                         .withMode(SearchOptions.Mode.GUARDED)
-                        .checkAndDescribe(checked ->
-                                checked.checkCase(JobLimits.pickLimits(each.seed() / 2, each.options()))));
+                        .checkAndDescribe(
+                                checked -> checked.checkCase(JobLimits.pickLimits(each.seed() / 2, each.options()))));
     }
 
     /** Abandoned work of some requests decides how the export fails: after it has seen the export's addition, or behind a hypothesis. */
@@ -120,7 +120,8 @@ class SharedRunsTest {
                   collector: {endpoints: {put: {}}}
                 """, "mesh");
         SearchOptions options = new OptionsBuilder(mesh.requests(), 1)
-                .setFilter(new FaultFilter(List.of(FaultKind.CRASH_DURING), List.of(), List.of()))
+                .setFilter(
+                        new FaultFilter(List.of(FaultKind.DROP_RESPONSE, FaultKind.CRASH_DURING), List.of(), List.of()))
                 .setAuditCount(0)
                 .build();
 
@@ -145,7 +146,8 @@ class SharedRunsTest {
         Search search = checkCampaign((experiment, evidence) -> editFailedExport(
                 evidence,
                 evidence.spans().stream()
-                        .anyMatch(span -> span.name().equals("entry") && span.result().equals("degraded"))));
+                        .anyMatch(span ->
+                                span.name().equals("entry") && span.result().equals("degraded"))));
 
         assertThat(search.getNotices()).isEmpty();
         assertThat(search.getFindings()).hasSize(2);
@@ -163,7 +165,9 @@ class SharedRunsTest {
     private static Evidence editFailedExport(Evidence evidence, boolean isInvalid) {
         return EvidenceEdits.editSpans(
                 evidence,
-                span -> isInvalid && span.parent() == Span.NO_PARENT && span.result().startsWith("export")
+                span -> isInvalid
+                                && span.parent() == Span.NO_PARENT
+                                && span.result().startsWith("export")
                         ? EvidenceEdits.withResult(span, "invalid")
                         : span);
     }

@@ -63,7 +63,9 @@ final class TelemetryMeshGenerator {
 
     private String formatExport() {
         String services = joinFields(
-                random.nextInt(4) == 0 ? "widget" : "front", formatSometimes(3, "collector"), formatSometimes(4, "disk"));
+                random.nextInt(4) == 0 ? "widget" : "front",
+                formatSometimes(3, "collector"),
+                formatSometimes(4, "disk"));
         return "{services: [%s], step: %s}".formatted(services, formatTelemetryCall("collector"));
     }
 

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.FailurePath;
@@ -102,13 +101,14 @@ final class FailureGoal implements Goal {
         BitSet classes = new BitSet();
         set.classes().intStream().filter(this::isMinimal).forEach(classes::set);
         if (!classes.isEmpty()) {
-            set.listCoverages(() -> workspace.listRequests(classes)).forEach(coverage -> answer.message
-                    .addIncompleteSetsBuilder()
-                    .setSeed(workspace.domain.seed())
-                    .setRequests(SolverCodec.encodeBitSet(coverage.requests()))
-                    .addAllListedRequests(coverage.listedRequests())
-                    .setRequestIndex(coverage.run().getRequestIndex())
-                    .addAllFaults(answer.encodeFaults(workspace, faults)));
+            set.listCoverages(() -> workspace.listRequests(classes))
+                    .forEach(coverage -> answer.message
+                            .addIncompleteSetsBuilder()
+                            .setSeed(workspace.domain.seed())
+                            .setRequests(SolverCodec.encodeBitSet(coverage.requests()))
+                            .addAllListedRequests(coverage.listedRequests())
+                            .setRequestIndex(coverage.run().getRequestIndex())
+                            .addAllFaults(answer.encodeFaults(workspace, faults)));
         }
     }
 }

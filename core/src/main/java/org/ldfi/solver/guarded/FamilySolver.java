@@ -96,12 +96,15 @@ final class FamilySolver implements FamilySearch.Listener {
                     }
                 });
         // These are reported with the causes of their runs.
-        workspace.incompleteRuns.listFailingSets().forEach(set -> known.addProduct(
-                    set.faults()
-                            .intStream()
-                            .mapToObj(fault -> List.of(workspace.sites.toFault(fault)))
-                            .toList(),
-                    RequestGroups.toBitSet(set.classes())));
+        workspace
+                .incompleteRuns
+                .listFailingSets()
+                .forEach(set -> known.addProduct(
+                        set.faults()
+                                .intStream()
+                                .mapToObj(fault -> List.of(workspace.sites.toFault(fault)))
+                                .toList(),
+                        RequestGroups.toBitSet(set.classes())));
         return known.build();
     }
 

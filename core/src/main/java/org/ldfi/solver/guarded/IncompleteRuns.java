@@ -47,7 +47,11 @@ final class IncompleteRuns {
     record Coverage(IncompleteRun run, BitSet requests, IntList listedRequests) {}
 
     /** A set that fails for {@code classes}. Either {@code sharedRun} stands for all of them, or {@code coverages} hold each request of the only one. */
-    record FailingSet(IntSet faults, IntList classes, List<Coverage> coverages, @Nullable IncompleteRun sharedRun) {
+    record FailingSet(
+            IntSet faults,
+            IntList classes,
+            List<Coverage> coverages,
+            @Nullable IncompleteRun sharedRun) {
         /** @param requests gives those of the classes that are of interest */
         List<Coverage> listCoverages(Supplier<BitSet> requests) {
             return sharedRun == null ? coverages : List.of(new Coverage(sharedRun, requests.get(), IntList.of()));
@@ -138,7 +142,8 @@ final class IncompleteRuns {
         Key key = new Key(classIndex, new IntOpenHashSet(faults));
         BitSet uncovered =
                 (BitSet) uncoveredRequests.getOrDefault(key, new BitSet()).clone();
-        IntList requests = uncovered.isEmpty() ? IntArrayList.of(workspace.getRequestIndex(classIndex)) : new IntArrayList();
+        IntList requests =
+                uncovered.isEmpty() ? IntArrayList.of(workspace.getRequestIndex(classIndex)) : new IntArrayList();
         while (!uncovered.isEmpty()
                 && requests.size() < 2 * coverages.getOrDefault(key, List.of()).size()) {
             requests.add(uncovered.nextSetBit(0));

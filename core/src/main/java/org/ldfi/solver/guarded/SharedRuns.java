@@ -72,7 +72,8 @@ final class SharedRuns {
                                 || !run.getLostSpans().getSuffix().getHasLostSpans())
                 ? RootSuffix.decodeSuffix(run.getLostSpans().getSuffix(), derived)
                 : Optional.empty();
-        OptionalLong inputHash = suffix.isEmpty() ? OptionalLong.empty() : suffix.get().hashInputs(derived, request);
+        OptionalLong inputHash =
+                suffix.isEmpty() ? OptionalLong.empty() : suffix.get().hashInputs(derived, request);
         if (inputHash.isEmpty()) {
             unsharedSets.add(faults);
             return;
@@ -80,13 +81,15 @@ final class SharedRuns {
         runsByFaults
                 .computeIfAbsent(faults, absent -> new ArrayList<>())
                 .add(new SharedRun(run, suffix.orElseThrow(), inputHash.getAsLong(), new BitSet()));
-        derived.listHypotheses().forEach(hypothesis -> suffixesByHypothesis.put(hypothesis.key(), suffix.orElseThrow()));
+        derived.listHypotheses()
+                .forEach(hypothesis -> suffixesByHypothesis.put(hypothesis.key(), suffix.orElseThrow()));
     }
 
     private void auditRun(SharedRun shared, IncompleteRun audit) {
         if (!audit.getLostSpans().getSuffix().equals(shared.run().getLostSpans().getSuffix())) {
-            throw new ContractViolationException("[" + String.join(" ", audit.getFaultsList())
-                    + "] lost spans for two requests and failed differently, although its last stages read the same inputs");
+            throw new ContractViolationException(
+                    "[" + String.join(" ", audit.getFaultsList())
+                            + "] lost spans for two requests and failed differently, although its last stages read the same inputs");
         }
         if (shared.classes().isEmpty()) {
             shared.classes().or(workspace.cache.getSharedClasses(shared.run(), () -> listClasses(shared)));
