@@ -1,12 +1,8 @@
 package org.ldfi.importer;
 
-import static org.ldfi.importer.ConfigFiles.formatLocation;
-
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-import org.ldfi.mesh.Action;
-import org.ldfi.meshfile.YamlNode;
 
 /** A limit that all calls from one service to another share. */
 enum CallLimit {
@@ -16,7 +12,7 @@ enum CallLimit {
 
     final String stepKey;
     private final String nameKey;
-    private final String countKey;
+    final String countKey;
 
     CallLimit(String stepKey, String nameKey, String countKey) {
         this.stepKey = stepKey;
@@ -29,26 +25,16 @@ enum CallLimit {
         return new TreeMap<>(Map.of(nameKey, caller + "_" + service + "_" + stepKey, countKey, count));
     }
 
-    /** Returns the count in a result of {@link #createMapping}. */
-    static Object getCount(Map<?, ?> mapping) {
-        return mapping.values().stream()
-                .filter(Integer.class::isInstance)
-                .findFirst()
-                .orElseThrow();
-    }
-
-    @Nullable
-    Integer findCount(Action.Call call) {
-        if (this == BULKHEAD) {
-            return call.bulkhead() == null ? null : call.bulkhead().maxConcurrentCalls();
-        }
-        Action.CounterLimit limit = this == RETRY_BUDGET ? call.retryBudget() : call.circuitBreaker();
-        return limit == null ? null : limit.limit();
+    /** Returns the count in the value of {@link #stepKey} of a drafted step. */
+    Optional<Integer> findCount(Map<String, Object> step) {
+        return step.get(stepKey) instanceof SourcedValue sourced && sourced.value() instanceof Map<?, ?> mapping
+                ? Optional.ofNullable((Integer) mapping.get(countKey))
+                : Optional.empty();
     }
 
     /** Describes how a budget of concurrent retries differs from that of a mesh. */
-    static String describeConcurrentBudget(YamlNode origin) {
-        return formatLocation(origin)
+    static String describeConcurrentBudget(ConfigNode origin) {
+        return origin.formatLocation()
                 + ": the limit on concurrent retries became a 'retry_budget', which counts all retries of one request";
     }
 }

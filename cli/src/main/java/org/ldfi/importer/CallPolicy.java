@@ -1,40 +1,44 @@
 package org.ldfi.importer;
 
-import static org.ldfi.importer.ConfigFiles.createValue;
-import static org.ldfi.importer.ConfigFiles.formatLocation;
+import static org.ldfi.importer.SourcedValue.ofConfigured;
+import static org.ldfi.importer.StepValues.getNumber;
 
 import java.math.BigDecimal;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.MeshLimits;
-import org.ldfi.meshfile.YamlNode;
 import org.ldfi.report.text.Formats;
 
-/** The timeouts, retries and limits that one tool applies to a call. The readers of configuration fill it. */
+/** The timeouts, retries and limits that one tool applies to a call. The readers of configuration fill it. A new one changes nothing. */
 final class CallPolicy {
     static final long NO_TIMEOUT_MS = Long.MAX_VALUE;
 
-    private static final List<String> BACKOFF_KEYS = List.of("backoff_ms", "backoff_multiplier", "max_backoff_ms");
-
-    /** Finds the policy of a call. */
+    /** Finds the policies of one tool. */
     interface Source {
-        Optional<CallPolicy> findPolicy(String caller, EndpointId callee);
+        /** Returns each policy that {@code call} may have, or none if the tool does not act on it. */
+        List<CallPolicy> listPolicies(TracedCall call);
+
+        /** Lists the settings that no call has used. Call it last. */
+        void reportUnusedSettings();
     }
 
-    final YamlNode origin;
+    private record Limit(int count, SourcedValue value) {}
+
+    final ConfigNode origin;
     /** Whether the caller records a span for each attempt. A proxy's retries are within one span. */
     boolean hasTracedAttempts;
 
     int attemptCount = 1;
     List<String> retriedResults = List.of();
+    /** Whether the configuration leaves open which results it retries. */
+    boolean hasAssumedResults;
     /** Null if the tool does not select the replica. */
     @Nullable
     Boolean hasFailover;
@@ -49,45 +53,28 @@ final class CallPolicy {
     long attemptTimeoutMs = NO_TIMEOUT_MS;
     long totalTimeoutMs = NO_TIMEOUT_MS;
 
-    private final Map<String, SourcedValue> limitsByKey = new TreeMap<>();
+    private final Map<CallLimit, Limit> limits = new EnumMap<>(CallLimit.class);
 
-    CallPolicy(YamlNode origin) {
+    CallPolicy(ConfigNode origin) {
         this.origin = origin;
     }
 
-    /** Returns the one of {@code policies} with the fewest attempts, reduced to the retries and the failover that all of them have. */
-    static Optional<CallPolicy> mergeRoutes(List<CallPolicy> policies, String service, Collection<String> omissions) {
-        long distinctCount = policies.stream()
-                .map(policy -> Arrays.asList(
-                        policy.attemptCount,
-                        policy.retriedResults,
-                        policy.hasFailover,
-                        policy.attemptTimeoutMs,
-                        policy.totalTimeoutMs))
-                .distinct()
-                .count();
-        Optional<CallPolicy> selected =
-                policies.stream().reduce((first, second) -> first.attemptCount < second.attemptCount ? first : second);
-        if (distinctCount > 1) {
-            CallPolicy merged = selected.orElseThrow();
-            for (CallPolicy policy : policies) {
-                merged.retriedResults = merged.retriedResults.stream()
-                        .filter(policy.retriedResults::contains)
-                        .toList();
-                if (!Objects.equals(merged.hasFailover, policy.hasFailover)) {
-                    merged.hasFailover = false;
-                }
-            }
-            omissions.add("the routes of " + service
-                    + " differ; its calls get the retries that all of them have, and the timeouts of "
-                    + formatLocation(merged.origin));
+    /** All calls from the caller of {@code call} to its callee's service share each limit, which gets its name from them. */
+    void addLimit(CallLimit limit, TracedCall call, int count, ConfigNode limitOrigin) {
+        if (!limits.containsKey(limit) || count < limits.get(limit).count()) {
+            limits.put(
+                    limit,
+                    new Limit(
+                            count,
+                            ofConfigured(
+                                    limit.createMapping(
+                                            call.caller(), call.callee().service(), count),
+                                    limitOrigin)));
         }
-        return selected;
-    }
-
-    /** All calls from {@code caller} to {@code service} share each limit, which gets its name from them. */
-    void addLimit(CallLimit limit, String caller, String service, int count, YamlNode limitOrigin) {
-        limitsByKey.put(limit.stepKey, createValue(limit.createMapping(caller, service, count), limitOrigin));
+        // A mesh tests a breaker only when a call starts. A real one also refuses each retry, which follows a failure.
+        if (limit == CallLimit.CIRCUIT_BREAKER) {
+            addLimit(CallLimit.RETRY_BUDGET, call, Math.max(0, count - 1), limitOrigin);
+        }
     }
 
     String describeRetries() {
@@ -96,89 +83,156 @@ final class CallPolicy {
                 + (timeoutMs == NO_TIMEOUT_MS ? "no timeout" : "a timeout of " + timeoutMs + " ms");
     }
 
-    /** Sets the keys of {@code step}, which has a {@code call}. */
+    /** Describes all values that concern retries, as a step without others has them. */
+    String describeSettings() {
+        Map<String, Object> step = new TreeMap<>(Map.of(
+                "attempts",
+                SourcedValue.ofAssumed(1),
+                "timeout_ms",
+                SourcedValue.ofAssumed(StepDrafter.UNKNOWN_TIMEOUT_MS)));
+        applyPolicy(step, new ArrayList<>());
+        return MeshText.formatInline(step);
+    }
+
+    /** Sets the keys of {@code step}, which has a {@code call} and the values of the tools that a request passes earlier. */
     void applyPolicy(Map<String, Object> step, Collection<String> omissions) {
         long callerTimeoutMs = getNumber(step, "timeout_ms");
-        boolean hasOwnRetries = step.containsKey("retry_on");
+        // If each traced attempt ends at this tool's timeout, the spans are those of its attempts.
+        boolean explainsTimeout = getNumber(step, "attempts") > 1
+                && StepValues.isObserved(step, "timeout_ms")
+                && !StepValues.differsAsTimeout(callerTimeoutMs, attemptTimeoutMs);
         long timeoutMs = Math.min(attemptTimeoutMs, totalTimeoutMs);
         if (timeoutMs <= callerTimeoutMs) {
-            step.put("timeout_ms", createValue(timeoutMs, origin));
+            step.put("timeout_ms", ofConfigured(timeoutMs, origin));
         }
-        if (attemptCount > 1 && canReplaceRetries(step, omissions)) {
-            applyRetries(step);
-            // A caller's timeout that the policy does not explain covers all attempts within its span.
-            long deadlineMs =
-                    Math.min(totalTimeoutMs, hasOwnRetries || hasTracedAttempts ? NO_TIMEOUT_MS : callerTimeoutMs);
-            if (deadlineMs < StepDrafter.UNKNOWN_TIMEOUT_MS) {
-                step.putIfAbsent(
-                        "deadline_ms",
-                        deadlineMs == totalTimeoutMs
-                                ? createValue(deadlineMs, origin)
-                                : SourcedValue.ofObserved(deadlineMs));
+        if (attemptCount > 1 && hasTracedAttempts) {
+            replaceTracedRetries(step, omissions);
+        } else if (attemptCount > 1) {
+            addInnerRetries(step, explainsTimeout ? NO_TIMEOUT_MS : callerTimeoutMs, omissions);
+        }
+        applyLimits(step, omissions);
+    }
+
+    private void replaceTracedRetries(Map<String, Object> step, Collection<String> omissions) {
+        long tracedCount = getNumber(step, "attempts");
+        if (tracedCount > attemptCount || (StepValues.isObserved(step, "attempts") && tracedCount < attemptCount)) {
+            omissions.add(origin.formatLocation() + " gives " + step.get("call") + " " + attemptCount
+                    + " attempts, but the traces show " + tracedCount + ", which the mesh has");
+            return;
+        }
+        // Exception classes identify a result less precisely than the traces do.
+        Set<String> results = new TreeSet<>(retriedResults);
+        results.addAll(StepValues.listTexts(step, "retry_on"));
+        setRetries(step, ofConfigured(attemptCount, origin), results);
+        setBackoff(step);
+        limitDeadline(step, NO_TIMEOUT_MS);
+    }
+
+    /** Each attempt of the caller, which ends after {@code callerTimeoutMs}, holds all attempts of this tool. */
+    private void addInnerRetries(Map<String, Object> step, long callerTimeoutMs, Collection<String> omissions) {
+        long outerCount = getNumber(step, "attempts");
+        long availableMs = Math.min(callerTimeoutMs, totalTimeoutMs);
+        boolean isOuterTraced = !StepValues.isConfigured(step, "attempts");
+        boolean isOuterHedged = step.containsKey("hedge_delay_ms");
+        if (outerCount == 1 || (hedgeDelayMs != null && isOuterTraced && attemptCount >= outerCount)) {
+            setRetries(
+                    step,
+                    ofConfigured(attemptCount, origin),
+                    retriedResults.stream()
+                            .filter(result -> !result.equals("timeout") || attemptTimeoutMs < availableMs)
+                            .toList());
+            setBackoff(step);
+            limitDeadline(step, outerCount == 1 ? callerTimeoutMs : NO_TIMEOUT_MS);
+            return;
+        }
+        String notice = "a caller of " + step.get("call") + " retries it, and so does " + origin.formatLocation();
+        if (isOuterHedged || hedgeDelayMs != null) {
+            omissions.add(notice + "; one of them hedges, so the mesh has only the attempts of the caller");
+            return;
+        }
+        omissions.add(notice + "; the mesh retries what either does, as often as the failure with the fewest attempts");
+        List<String> outerResults = StepValues.listTexts(step, "retry_on");
+        Map<String, Long> countsByResult = new TreeMap<>();
+        outerResults.forEach(result -> countsByResult.put(result, outerCount));
+        retriedResults.forEach(result -> countsByResult.merge(
+                result,
+                result.equals("timeout") ? Math.min(attemptCount, availableMs / attemptTimeoutMs) : attemptCount,
+                Math::max));
+        countsByResult.values().removeIf(count -> count <= 1);
+        Set<Long> counts = new TreeSet<>(countsByResult.values());
+        setRetries(
+                step,
+                ofConfigured(counts.stream().findFirst().orElse(outerCount), origin, counts.size() > 1),
+                countsByResult.keySet());
+        if (backoffMs >= getNumber(step, "backoff_ms")) {
+            setBackoff(step);
+        }
+        // The traced attempts may be this tool's own, unless they go on after its total timeout.
+        if (isOuterTraced && (callerTimeoutMs == NO_TIMEOUT_MS || !outerResults.contains("timeout"))) {
+            limitDeadline(step, NO_TIMEOUT_MS);
+        }
+    }
+
+    private void setRetries(Map<String, Object> step, SourcedValue attempts, Collection<String> results) {
+        step.put("attempts", attempts);
+        step.put("retry_on", ofConfigured(List.copyOf(results), origin, hasAssumedResults));
+        if (hasFailover == null || (hasFailover && retriedResults.isEmpty() && hedgeDelayMs == null)) {
+            step.putIfAbsent("failover", SourcedValue.ofAssumed(false));
+        } else {
+            step.put("failover", ofConfigured(hasFailover, origin));
+        }
+    }
+
+    private void setBackoff(Map<String, Object> step) {
+        step.keySet().removeAll(StepValues.BACKOFF_KEYS);
+        step.remove("hedge_delay_ms");
+        if (hedgeDelayMs != null) {
+            step.put("hedge_delay_ms", ofConfigured(hedgeDelayMs, origin));
+            return;
+        }
+        step.put("backoff_ms", ofConfigured(backoffMs, origin));
+        if (backoffMs > 0 && backoffMultiplier.compareTo(BigDecimal.ONE) > 0) {
+            step.put("backoff_multiplier", ofConfigured(backoffMultiplier.toPlainString(), origin));
+            step.put("max_backoff_ms", ofConfigured(Math.min(MeshLimits.MAX_NUMBER, maxBackoffMs), origin));
+        }
+    }
+
+    private void limitDeadline(Map<String, Object> step, long callerTimeoutMs) {
+        long deadlineMs = Math.min(totalTimeoutMs, callerTimeoutMs);
+        if (deadlineMs
+                < (step.containsKey("deadline_ms") ? getNumber(step, "deadline_ms") : StepDrafter.UNKNOWN_TIMEOUT_MS)) {
+            step.put(
+                    "deadline_ms",
+                    deadlineMs == totalTimeoutMs
+                            ? ofConfigured(deadlineMs, origin)
+                            : SourcedValue.ofObserved(deadlineMs));
+        }
+    }
+
+    private void applyLimits(Map<String, Object> step, Collection<String> omissions) {
+        limits.forEach((kind, limit) -> {
+            if (step.containsKey(kind.stepKey)) {
+                omissions.add("a call of " + step.get("call") + " has a second '" + kind.stepKey + "', "
+                        + limit.value().source() + "; the lower one counts");
             }
-        }
-        limitsByKey.forEach((key, limit) -> {
-            if (step.putIfAbsent(key, limit) != null) {
-                omissions.add("a call of " + step.get("call") + " has a second '" + key + "', " + limit.source());
+            if (limit.count() < kind.findCount(step).orElse(Integer.MAX_VALUE)) {
+                step.put(kind.stepKey, limit.value());
             }
         });
+        Limit breaker = limits.get(CallLimit.CIRCUIT_BREAKER);
+        if (breaker != null && Math.max(1, breaker.count()) < getNumber(step, "attempts")) {
+            step.put(
+                    "attempts",
+                    new SourcedValue(
+                            Math.max(1, breaker.count()), breaker.value().source()));
+        }
         if (getNumber(step, "attempts") == 1) {
-            step.remove(CallLimit.RETRY_BUDGET.stepKey);
+            step.keySet().removeAll(StepValues.RETRY_KEYS);
         }
         for (CallLimit limit : List.of(CallLimit.RETRY_BUDGET, CallLimit.CIRCUIT_BREAKER)) {
             if (step.containsKey("hedge_delay_ms") && step.remove(limit.stepKey) != null) {
                 omissions.add("the hedged call of " + step.get("call") + " cannot have its '" + limit.stepKey + "'");
             }
         }
-    }
-
-    private boolean canReplaceRetries(Map<String, Object> step, Collection<String> omissions) {
-        long currentCount = getNumber(step, "attempts");
-        if (hasTracedAttempts) {
-            boolean hasGivenUp = step.get("attempts") instanceof SourcedValue attempts && attempts.isObserved();
-            if (currentCount > attemptCount || (hasGivenUp && currentCount < attemptCount)) {
-                omissions.add(formatLocation(origin) + " gives " + step.get("call") + " " + attemptCount
-                        + " attempts, but the traces show " + currentCount + ", which the mesh has");
-                return false;
-            }
-        } else if (currentCount > 1) {
-            omissions.add("a caller of " + step.get("call") + " retries it, and so does " + formatLocation(origin)
-                    + "; the mesh has only the larger number of attempts");
-        }
-        return attemptCount >= currentCount;
-    }
-
-    private void applyRetries(Map<String, Object> step) {
-        step.put("attempts", createValue(attemptCount, origin));
-        // Exception classes identify a result less precisely than the traces do.
-        Set<String> results = new TreeSet<>(retriedResults);
-        if (hasTracedAttempts
-                && step.get("retry_on") instanceof SourcedValue sourced
-                && sourced.value() instanceof List<?> observedResults) {
-            observedResults.forEach(result -> results.add(result.toString()));
-        }
-        step.put("retry_on", createValue(List.copyOf(results), origin));
-        if (hasFailover == null) {
-            step.putIfAbsent("failover", SourcedValue.ofAssumed(false));
-        } else {
-            step.put("failover", createValue(hasFailover, origin));
-        }
-        step.keySet().removeAll(BACKOFF_KEYS);
-        step.remove("hedge_delay_ms");
-        if (hedgeDelayMs != null) {
-            step.put("hedge_delay_ms", createValue(hedgeDelayMs, origin));
-            return;
-        }
-        step.put("backoff_ms", createValue(backoffMs, origin));
-        if (backoffMs > 0 && backoffMultiplier.compareTo(BigDecimal.ONE) > 0) {
-            step.put("backoff_multiplier", createValue(backoffMultiplier.toPlainString(), origin));
-            step.put("max_backoff_ms", createValue(Math.min(MeshLimits.MAX_NUMBER, maxBackoffMs), origin));
-        }
-    }
-
-    static long getNumber(Map<String, Object> step, String key) {
-        return step.get(key) instanceof SourcedValue sourced && sourced.value() instanceof Number number
-                ? number.longValue()
-                : 0;
     }
 }

@@ -63,7 +63,7 @@ final class CallTree {
         handlers.add(new Handler(span, attempts, isRoot));
     }
 
-    /** A client's span with further ones below it, such as a call with its attempts, is no attempt itself. */
+    /** A client's span with further ones below it, such as a call with its attempts, is no attempt itself, unless those are its phases. */
     private List<Attempt> findAttempts(List<TraceSpan> topSpans, String service) {
         List<Attempt> attempts = new ArrayList<>();
         Deque<TraceSpan> pending = new ArrayDeque<>(topSpans);
@@ -73,12 +73,12 @@ final class CallTree {
             if (!span.service().equals(service) && !isClient(span)) {
                 attempts.add(new Attempt(null, List.of(span)));
             } else if (isClient(span)
-                    && children.stream()
-                            .noneMatch(
-                                    child -> isClient(child) && child.service().equals(span.service()))) {
+                    && children.stream().noneMatch(child -> isInnerCall(child, span) && !isPhase(child, span))) {
                 List<TraceSpan> callees = new ArrayList<>();
                 for (TraceSpan child : children) {
-                    (isServer(child) || !child.service().equals(span.service()) ? callees : pending).add(child);
+                    if (!isInnerCall(child, span)) {
+                        (isServer(child) || !child.service().equals(span.service()) ? callees : pending).add(child);
+                    }
                 }
                 attempts.add(new Attempt(span, callees));
             } else {
@@ -86,6 +86,20 @@ final class CallTree {
             }
         }
         return attempts;
+    }
+
+    private static boolean isInnerCall(TraceSpan child, TraceSpan client) {
+        return isClient(child) && child.service().equals(client.service());
+    }
+
+    /** A phase, such as a DNS lookup, describes no request, unlike its {@code client}, and reaches no other service. */
+    private boolean isPhase(TraceSpan child, TraceSpan client) {
+        return client.tags().containsKey(SpanSummaries.LINE)
+                && !child.tags().containsKey(SpanSummaries.LINE)
+                && tree.getChildren(child).stream()
+                        .allMatch(span -> !isServer(span)
+                                && span.service().equals(client.service())
+                                && !span.tags().containsKey(SpanSummaries.LINE));
     }
 
     private static boolean isClient(TraceSpan span) {

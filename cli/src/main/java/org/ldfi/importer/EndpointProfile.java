@@ -26,6 +26,10 @@ final class EndpointProfile {
     long omittedCount;
 
     boolean isCalled;
+    /** Whether an invocation has the status of a success, so that one without a status shows none. */
+    boolean hasSuccessStatus;
+    /** Whether a call began after another of the same stage had ended, in an invocation without a failure. */
+    boolean hasSequenceInBranch;
     /** Whether an invocation made more calls of one callee than its shape has. */
     boolean hasLoop;
 
@@ -42,6 +46,7 @@ final class EndpointProfile {
 
     /** The attempts of this endpoint at one callee. */
     static final class CallProfile {
+        final TracedRequests requests = new TracedRequests();
         final LongSummaryStatistics successTimesUs = new LongSummaryStatistics();
         final LongSummaryStatistics timeoutTimesUs = new LongSummaryStatistics();
         /** The time from a first attempt's end to its retry. */

@@ -1,161 +1,293 @@
 package org.ldfi.importer;
 
-import static org.ldfi.importer.ConfigFiles.findDurationMs;
-import static org.ldfi.importer.ConfigFiles.findInteger;
-import static org.ldfi.importer.ConfigFiles.findNode;
-import static org.ldfi.importer.ConfigFiles.findText;
-import static org.ldfi.importer.ConfigFiles.formatLocation;
-import static org.ldfi.importer.ConfigFiles.listItems;
-
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
+import org.ldfi.importer.RequestLine.Protocol;
 import org.ldfi.mesh.MeshLimits;
-import org.ldfi.meshfile.YamlNode;
 
 /** Reads call policies from the static routes and clusters of one Envoy bootstrap file. They apply to the calls of its service. */
 final class EnvoySettings implements CallPolicy.Source {
     private static final long DEFAULT_TIMEOUT_MS = 15_000;
     private static final int DEFAULT_RETRY_COUNT = 1;
 
+    private record VirtualHost(ConfigNode node, ConfigNode manager, List<ConfigNode> routes) {}
+
+    private final Set<String> serviceNames;
     private final Collection<String> omissions;
     private final Optional<String> owner;
-    private final Map<String, YamlNode> clustersByName = new HashMap<>();
-    private final Map<String, List<CallPolicy>> policiesByService = new HashMap<>();
+    private final Map<String, ConfigNode> clustersByName = new HashMap<>();
+    private final List<VirtualHost> virtualHosts = new ArrayList<>();
+    /** The values that a call has used, with the name of each. */
+    private final Map<ConfigNode, String> usedSections = new LinkedHashMap<>();
 
-    EnvoySettings(YamlNode bootstrap, Set<String> serviceNames, Collection<String> omissions) {
+    EnvoySettings(ConfigNode bootstrap, Set<String> serviceNames, Collection<String> omissions) {
+        this.serviceNames = serviceNames;
         this.omissions = omissions;
-        List<YamlNode> connectionManagers = listItems(bootstrap, "static_resources", "listeners").stream()
+        List<ConfigNode> managers = bootstrap.listItems("static_resources", "listeners").stream()
                 .flatMap(listener -> Stream.concat(
-                        listItems(listener, "filter_chains").stream(),
-                        findNode(listener, "default_filter_chain").stream()))
-                .flatMap(chain -> listItems(chain, "filters").stream())
-                .flatMap(filter -> findNode(filter, "typed_config").stream())
+                        listener.listItems("filter_chains").stream(),
+                        listener.findNode("default_filter_chain").stream()))
+                .flatMap(chain -> chain.listItems("filters").stream())
+                .flatMap(filter -> filter.findNode("typed_config").or(() -> filter.findNode("config")).stream())
                 .toList();
-        Stream<String> tracedNames = connectionManagers.stream()
-                .flatMap(manager -> findText(manager, "tracing", "provider", "typed_config", "service_name").stream());
+        Stream<String> tracedNames = managers.stream()
+                .flatMap(manager -> manager.findText("tracing", "provider", "typed_config", "service_name").stream());
         owner = ConfigFiles.findOwner(
-                bootstrap,
-                Stream.concat(tracedNames, findText(bootstrap, "node", "cluster").stream()),
-                serviceNames,
-                omissions);
-        ConfigFiles.reportKeys(bootstrap, omissions, "dynamic_resources");
-        listItems(bootstrap, "static_resources", "clusters")
-                .forEach(cluster -> clustersByName.put(cluster.getValue("name").asString(), cluster));
-        for (YamlNode manager : connectionManagers) {
-            ConfigFiles.reportKeys(manager, omissions, "rds");
-            for (YamlNode virtualHost : listItems(manager, "route_config", "virtual_hosts")) {
-                listItems(virtualHost, "routes").stream()
-                        .flatMap(route -> findNode(route, "route").stream())
-                        .forEach(action -> addRoute(action, virtualHost, serviceNames));
+                bootstrap, Stream.concat(tracedNames, bootstrap.findText("node", "cluster").stream()), serviceNames);
+        if (owner.isEmpty()) {
+            omissions.add(ConfigFiles.describeMissingOwner(bootstrap));
+        }
+        bootstrap.ignoreKeys(
+                "node", "admin", "static_resources", "tracing", "stats_config", "stats_sinks", "stats_flush_interval");
+        usedSections.put(bootstrap, "bootstrap");
+        bootstrap
+                .listItems("static_resources", "clusters")
+                .forEach(cluster -> clustersByName.put(cluster.getText("name"), cluster));
+        managers.forEach(this::addManager);
+    }
+
+    static boolean isBootstrap(ConfigNode document) {
+        return document.hasNode("static_resources");
+    }
+
+    /** Returns the service whose calls pass this proxy. */
+    Optional<String> findOwner() {
+        return owner;
+    }
+
+    private void addManager(ConfigNode manager) {
+        usedSections.put(manager, "filter");
+        manager.ignoreKeys(
+                "@type",
+                "stat_prefix",
+                "codec_type",
+                "tracing",
+                "access_log",
+                "generate_request_id",
+                "use_remote_address");
+        for (ConfigNode filter : manager.listItems("http_filters")) {
+            filter.findNode("typed_config").ifPresent(config -> config.ignoreKeys("@type", "start_child_span"));
+            if (!filter.getText("name").endsWith("router")) {
+                filter.markUnread();
             }
         }
-    }
-
-    static boolean isBootstrap(YamlNode document) {
-        return findNode(document, "static_resources").isPresent();
-    }
-
-    private void addRoute(YamlNode action, YamlNode virtualHost, Set<String> serviceNames) {
-        ConfigFiles.reportKeys(action, omissions, "cluster_header", "request_mirror_policies");
-        Stream<String> weightedNames = listItems(action, "weighted_clusters", "clusters").stream()
-                .flatMap(cluster -> findText(cluster, "name").stream());
-        Stream.concat(findText(action, "cluster").stream(), weightedNames).forEach(name -> {
-            // A cluster that is not in the file has no settings.
-            YamlNode cluster = clustersByName.getOrDefault(name, action);
-            Optional<String> service = Stream.concat(Stream.of(name), listHosts(cluster))
-                    .map(MeshNames::formatHostName)
-                    .filter(serviceNames::contains)
-                    .findFirst();
-            CallPolicy policy = readRoute(action, virtualHost, cluster);
-            if (service.isEmpty()) {
-                omissions.add(formatLocation(action) + ": the cluster of this route is no traced service");
-            } else if (owner.isPresent()) {
-                addLimits(policy, cluster, owner.get(), service.get());
-                policiesByService
-                        .computeIfAbsent(service.get(), key -> new ArrayList<>())
-                        .add(policy);
-            }
+        manager.findNode("route_config").ifPresent(config -> {
+            config.ignoreKeys("name", "virtual_hosts", "request_headers_to_add", "response_headers_to_add");
+            config.listItems("virtual_hosts")
+                    .forEach(host -> virtualHosts.add(new VirtualHost(host, manager, host.listItems("routes"))));
         });
     }
 
-    private static Stream<String> listHosts(YamlNode cluster) {
-        return listItems(cluster, "load_assignment", "endpoints").stream()
-                .flatMap(locality -> listItems(locality, "lb_endpoints").stream())
-                .flatMap(endpoint -> findText(endpoint, "endpoint", "address", "socket_address", "address").stream());
+    /** Returns the clusters of {@code route} that get requests. One that is not in the file has no settings. */
+    private static List<String> listClusterNames(ConfigNode route) {
+        return Stream.concat(
+                        route.findText("route", "cluster").stream(),
+                        route.listItems("route", "weighted_clusters", "clusters").stream()
+                                .filter(cluster -> cluster.findCount("weight").orElse(1) > 0)
+                                .map(cluster -> cluster.getText("name")))
+                .toList();
+    }
+
+    private Optional<String> findService(String clusterName) {
+        Stream<String> hosts = Stream.ofNullable(clustersByName.get(clusterName))
+                .flatMap(cluster -> cluster.listItems("load_assignment", "endpoints").stream())
+                .flatMap(locality -> locality.listItems("lb_endpoints").stream())
+                .flatMap(endpoint -> endpoint.findText("endpoint", "address", "socket_address", "address").stream());
+        return Stream.concat(Stream.of(clusterName), hosts)
+                .map(MeshNames::formatHostName)
+                .filter(serviceNames::contains)
+                .findFirst();
+    }
+
+    private List<String> listClusterNames(ConfigNode route, TracedCall call) {
+        return listClusterNames(route).stream()
+                .filter(name ->
+                        findService(name).equals(Optional.of(call.callee().service())))
+                .toList();
+    }
+
+    @Override
+    public List<CallPolicy> listPolicies(TracedCall call) {
+        if (call.getProtocol() == Protocol.OTHER) {
+            return List.of();
+        }
+        List<VirtualHost> namedHosts = virtualHosts.stream()
+                .filter(host -> host.node().listTexts("domains").stream()
+                        .anyMatch(domain -> call.hosts().contains(StringUtils.substringBefore(domain, ':'))))
+                .toList();
+        // If no route to the callee matches, another proxy has changed the request, and each of them may apply.
+        return Stream.<Supplier<List<CallPolicy>>>of(
+                        () -> listPolicies(namedHosts, call, call.lines()),
+                        () -> listPolicies(virtualHosts, call, call.lines()),
+                        () -> listPolicies(virtualHosts, call, List.of(RequestLine.UNKNOWN)))
+                .map(Supplier::get)
+                .filter(policies -> !policies.isEmpty())
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    private List<CallPolicy> listPolicies(List<VirtualHost> hosts, TracedCall call, List<RequestLine> lines) {
+        List<CallPolicy> policies = new ArrayList<>();
+        for (VirtualHost host : hosts) {
+            boolean mayRewrite = host.routes().stream()
+                    .anyMatch(route ->
+                            route.hasNode("route", "prefix_rewrite") || route.hasNode("route", "regex_rewrite"));
+            lines.stream()
+                    .map(line -> mayRewrite ? line.toLineBeforeRewrite() : line)
+                    .flatMap(line -> Match.selectFirstMatches(host.routes(), route -> matchRoute(route, line)).stream())
+                    .distinct()
+                    .forEach(route -> listClusterNames(route, call)
+                            .forEach(name -> policies.add(readRoute(route, host, name, call))));
+        }
+        return policies;
+    }
+
+    private static Match matchRoute(ConfigNode route, RequestLine line) {
+        ConfigNode match = route.findNode("match").orElse(null);
+        if (match == null) {
+            return Match.YES;
+        }
+        TextMatcher path =
+                TextMatcher.ofPath(line, !match.findBoolean("case_sensitive").orElse(true));
+        match.findNode("safe_regex").ifPresent(regex -> regex.ignoreKeys("google_re2"));
+        Match result = match.findText("prefix")
+                .map(path::matchPrefix)
+                .or(() -> match.findText("path").map(path::matchExactly))
+                .or(() -> match.findText("safe_regex", "regex").map(path::matchRegex))
+                .or(() -> match.findText("path_separated_prefix")
+                        .map(prefix ->
+                                Collections.max(List.of(path.matchExactly(prefix), path.matchPrefix(prefix + "/")))))
+                .orElse(Match.YES);
+        if (match.hasNode("grpc")) {
+            result = Match.ofAll(result, line.protocol() == Protocol.GRPC ? Match.YES : Match.MAYBE);
+        }
+        for (ConfigNode header : match.listItems("headers")) {
+            result = Match.ofAll(result, matchHeader(header, line));
+        }
+        return Match.ofAll(result, match.hasUnreadKeys() ? Match.MAYBE : Match.YES);
+    }
+
+    private static Match matchHeader(ConfigNode header, RequestLine line) {
+        if (!header.getText("name").equals(":method")) {
+            header.markUnread();
+            return Match.MAYBE;
+        }
+        TextMatcher method = TextMatcher.ofMethod(line);
+        Match result = header.findNode("string_match")
+                .map(method::matchCondition)
+                .or(() -> header.findText("exact_match").map(method::matchExactly))
+                .orElse(Match.MAYBE);
+        return header.hasUnreadKeys() ? Match.MAYBE : result;
     }
 
     /** A route's policy replaces that of its virtual host as a whole. */
-    private static CallPolicy readRoute(YamlNode action, YamlNode virtualHost, YamlNode cluster) {
+    private CallPolicy readRoute(ConfigNode route, VirtualHost host, String clusterName, TracedCall call) {
+        ConfigNode action = route.findNode("route").orElseThrow();
+        Optional<ConfigNode> cluster = Optional.ofNullable(clustersByName.get(clusterName));
+        markUsed(route, host.node(), cluster);
         CallPolicy policy = new CallPolicy(action);
-        policy.totalTimeoutMs = findNode(action, "timeout").isEmpty()
-                ? DEFAULT_TIMEOUT_MS
-                : findDurationMs(action, "timeout").orElse(CallPolicy.NO_TIMEOUT_MS);
-        YamlNode retries = findNode(action, "retry_policy")
-                .or(() -> findNode(virtualHost, "retry_policy"))
-                .orElse(null);
-        if (retries == null) {
-            return policy;
-        }
-        String conditions = findText(retries, "retry_on").orElse("");
-        if (conditions.contains("retriable-status-codes")) {
-            conditions += listItems(retries, "retriable_status_codes").stream()
-                    .map(status -> "," + status.asString())
-                    .collect(Collectors.joining());
-        }
-        if (!conditions.isEmpty()) {
-            policy.attemptCount = 1
-                    + findNode(retries, "num_retries")
-                            .map(count -> count.asInteger(0, MeshLimits.MAX_ATTEMPTS - 1))
-                            .orElse(DEFAULT_RETRY_COUNT);
-        }
-        policy.retriedResults = EnvoyRetries.listRetriedResults(conditions);
-        policy.attemptTimeoutMs = findDurationMs(retries, "per_try_timeout").orElse(CallPolicy.NO_TIMEOUT_MS);
-        EnvoyRetries.setBackoff(policy, findDurationMs(retries, "retry_back_off", "base_interval"));
-        policy.maxBackoffMs =
-                findDurationMs(retries, "retry_back_off", "max_interval").orElse(policy.maxBackoffMs);
-        // Without this predicate, the load balancer may select the failed host again.
-        if (listItems(retries, "retry_host_predicate").stream()
-                .anyMatch(predicate -> findText(predicate, "name").orElse("").endsWith("previous_hosts"))) {
-            policy.hasFailover = true;
-        } else if (findText(cluster, "lb_policy").orElse("").matches("RING_HASH|MAGLEV")) {
+        long streamTimeoutMs = Stream.of(
+                        action.findNode("max_stream_duration", "max_stream_duration"),
+                        host.manager().findNode("common_http_protocol_options", "max_stream_duration"))
+                .flatMap(Optional::stream)
+                .findFirst()
+                .flatMap(ConfigNode::findDurationMs)
+                .orElse(CallPolicy.NO_TIMEOUT_MS);
+        policy.totalTimeoutMs = Math.min(
+                streamTimeoutMs,
+                action.hasNode("timeout")
+                        ? action.findDurationMs("timeout").orElse(CallPolicy.NO_TIMEOUT_MS)
+                        : DEFAULT_TIMEOUT_MS);
+        action.findNode("retry_policy")
+                .or(() -> host.node().findNode("retry_policy"))
+                .ifPresent(retries -> readRetries(retries, call, policy));
+        if (cluster.flatMap(node -> node.findText("lb_policy")).orElse("").matches("RING_HASH|MAGLEV")
+                && policy.hasFailover == null) {
             policy.hasFailover = false;
         }
-        boolean isHedged = findNode(action, "hedge_policy")
-                .or(() -> findNode(virtualHost, "hedge_policy"))
-                .flatMap(hedging -> findNode(hedging, "hedge_on_per_try_timeout"))
-                .map(YamlNode::asBoolean)
+        boolean isHedged = action.findNode("hedge_policy")
+                .or(() -> host.node().findNode("hedge_policy"))
+                .flatMap(hedging -> hedging.findBoolean("hedge_on_per_try_timeout"))
                 .orElse(false);
         if (isHedged && policy.attemptCount > 1 && policy.attemptTimeoutMs != CallPolicy.NO_TIMEOUT_MS) {
             policy.hedgeDelayMs = policy.attemptTimeoutMs;
             policy.attemptTimeoutMs = CallPolicy.NO_TIMEOUT_MS;
         }
+        addLimits(policy, cluster.orElse(action), call);
         return policy;
     }
 
-    private void addLimits(CallPolicy policy, YamlNode cluster, String caller, String service) {
-        ConfigFiles.reportKeys(cluster, omissions, "outlier_detection", "health_checks");
-        YamlNode thresholds = listItems(cluster, "circuit_breakers", "thresholds").stream()
-                .filter(item -> findText(item, "priority").orElse("DEFAULT").equals("DEFAULT"))
+    private void markUsed(ConfigNode route, ConfigNode virtualHost, Optional<ConfigNode> cluster) {
+        usedSections.put(route, "route");
+        route.ignoreKeys("name", "decorator", "tracing", "request_headers_to_add", "response_headers_to_add");
+        route.findNode("route")
+                .ifPresent(action -> action.ignoreKeys(
+                        "prefix_rewrite", "regex_rewrite", "host_rewrite_literal", "auto_host_rewrite"));
+        usedSections.put(virtualHost, "virtual host");
+        virtualHost.ignoreKeys("name", "routes", "request_headers_to_add", "response_headers_to_add");
+        cluster.ifPresent(node -> {
+            usedSections.put(node, "cluster");
+            node.ignoreKeys("type", "load_assignment", "dns_lookup_family", "transport_socket");
+        });
+    }
+
+    private void readRetries(ConfigNode retries, TracedCall call, CallPolicy policy) {
+        String conditions = retries.getText("retry_on");
+        if (conditions.contains("retriable-status-codes")) {
+            conditions += "," + String.join(",", retries.listTexts("retriable_status_codes"));
+        }
+        if (!conditions.isEmpty()) {
+            policy.attemptCount = 1
+                    + retries.findInteger(0, MeshLimits.MAX_ATTEMPTS - 1, "num_retries")
+                            .orElse(DEFAULT_RETRY_COUNT);
+        }
+        policy.retriedResults = EnvoyRetries.listRetriedResults(conditions, call);
+        // The traces do not show whether a request has the headers that its retry needs.
+        retries.findNode("retriable_request_headers").ifPresent(headers -> {
+            policy.retriedResults = List.of();
+            headers.markUnread();
+        });
+        EnvoyRetries.reportUnusedRetries(policy, omissions);
+        policy.attemptTimeoutMs = retries.findDurationMs("per_try_timeout").orElse(CallPolicy.NO_TIMEOUT_MS);
+        EnvoyRetries.setBackoff(policy, retries.findDurationMs("retry_back_off", "base_interval"));
+        policy.maxBackoffMs =
+                retries.findDurationMs("retry_back_off", "max_interval").orElse(policy.maxBackoffMs);
+        // Without this predicate, the load balancer may select the failed host again.
+        for (ConfigNode predicate : retries.listItems("retry_host_predicate")) {
+            if (predicate.getText("name").endsWith("previous_hosts")) {
+                policy.hasFailover = true;
+                predicate.ignoreKeys("typed_config");
+            } else {
+                predicate.markUnread();
+            }
+        }
+    }
+
+    private void addLimits(CallPolicy policy, ConfigNode cluster, TracedCall call) {
+        ConfigNode thresholds = cluster.listItems("circuit_breakers", "thresholds").stream()
+                .filter(item -> item.findText("priority").orElse("DEFAULT").equalsIgnoreCase("DEFAULT"))
                 .findFirst()
                 .orElse(cluster);
-        ConfigFiles.reportKeys(thresholds, omissions, "max_connections", "max_pending_requests");
-        findInteger(thresholds, "max_requests")
-                .ifPresent(count -> policy.addLimit(CallLimit.BULKHEAD, caller, service, count, thresholds));
+        thresholds
+                .findCount("max_requests")
+                .ifPresent(count -> policy.addLimit(CallLimit.BULKHEAD, call, count, thresholds));
         if (policy.attemptCount > 1) {
-            Optional<Integer> retryCount = findNode(thresholds, "retry_budget").isPresent()
-                    ? findInteger(thresholds, "retry_budget", "min_retry_concurrency")
-                    : findInteger(thresholds, "max_retries");
+            Optional<Integer> retryCount = thresholds.hasNode("retry_budget")
+                    ? thresholds.findCount("retry_budget", "min_retry_concurrency")
+                    : thresholds.findCount("max_retries");
             policy.addLimit(
                     CallLimit.RETRY_BUDGET,
-                    caller,
-                    service,
+                    call,
                     retryCount.orElse(EnvoyRetries.DEFAULT_CONCURRENT_RETRY_COUNT),
                     thresholds);
             omissions.add(CallLimit.describeConcurrentBudget(thresholds));
@@ -163,9 +295,15 @@ final class EnvoySettings implements CallPolicy.Source {
     }
 
     @Override
-    public Optional<CallPolicy> findPolicy(String caller, EndpointId callee) {
-        return owner.filter(caller::equals)
-                .flatMap(name -> CallPolicy.mergeRoutes(
-                        policiesByService.getOrDefault(callee.service(), List.of()), callee.service(), omissions));
+    public void reportUnusedSettings() {
+        usedSections.forEach((node, name) -> node.reportUnreadKeys(name, omissions));
+        virtualHosts.stream()
+                .flatMap(host -> host.routes().stream())
+                .filter(route -> route.hasNode("route") && !usedSections.containsKey(route))
+                .forEach(route -> omissions.add(route.formatLocation()
+                        + (listClusterNames(route).stream()
+                                        .anyMatch(name -> findService(name).isPresent())
+                                ? ": no traced call takes this route"
+                                : ": the cluster of this route is no traced service")));
     }
 }

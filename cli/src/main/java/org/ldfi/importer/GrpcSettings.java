@@ -1,124 +1,173 @@
 package org.ldfi.importer;
 
-import static org.ldfi.importer.ConfigFiles.findDurationMs;
-import static org.ldfi.importer.ConfigFiles.findNode;
-import static org.ldfi.importer.ConfigFiles.findText;
-import static org.ldfi.importer.ConfigFiles.formatLocation;
-import static org.ldfi.importer.ConfigFiles.listItems;
-
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.commons.lang3.Strings;
-import org.ldfi.meshfile.YamlNode;
+import org.apache.commons.lang3.StringUtils;
+import org.ldfi.importer.RequestLine.Protocol;
 
-/** Reads call policies from one gRPC service config, as gRFC A6 defines it. They apply to every caller of the methods that it names. */
+/** Reads call policies from gRPC service configs, as gRFC A6 defines them. As in grpc-go, the case of a key does not matter. */
 final class GrpcSettings implements CallPolicy.Source {
     /** Clients treat a larger {@code maxAttempts} as this value. */
     private static final int MAX_ATTEMPT_COUNT = 5;
 
-    private final YamlNode config;
-    private final Collection<String> omissions;
-    private final Map<String, YamlNode> methodConfigsByEndpoint = new HashMap<>();
+    /**
+     * @param owner the service that the path of the file names
+     * @param methodsByName by {@code /SERVICE/METHOD}, {@code /SERVICE/} or, for the default, {@code //}, in lower case
+     */
+    private record Config(ConfigNode node, Optional<String> owner, Map<String, ConfigNode> methodsByName) {
+        Optional<ConfigNode> findMethod(RequestLine line) {
+            String path = line.path().toLowerCase(Locale.ROOT);
+            return Stream.of(
+                            path,
+                            StringUtils.substringBeforeLast(path, "/") + "/",
+                            line.protocol() == Protocol.GRPC ? "//" : "")
+                    .map(methodsByName::get)
+                    .filter(Objects::nonNull)
+                    .findFirst();
+        }
+    }
 
-    /** {@code endpointNames} are the names of all endpoints in the mesh, without their services. */
-    GrpcSettings(YamlNode config, Set<String> endpointNames, Collection<String> omissions) {
-        this.config = config;
+    private final List<Config> configs = new ArrayList<>();
+    private final Set<ConfigNode> usedMethods = new HashSet<>();
+    private final Collection<String> omissions;
+
+    GrpcSettings(List<ConfigNode> documents, Set<String> serviceNames, Collection<String> omissions) {
         this.omissions = omissions;
-        for (YamlNode methodConfig : listItems(config, "methodConfig")) {
-            readPolicy(methodConfig);
-            ConfigFiles.reportKeys(methodConfig, omissions, "waitForReady");
-            boolean isUsed = false;
-            for (YamlNode name : listItems(methodConfig, "name")) {
-                String service = findText(name, "service").orElse("");
-                String method = findText(name, "method").orElse("");
-                String prefix = MeshNames.formatName(service) + "-";
-                for (String endpoint : endpointNames) {
-                    // The entry of a method takes precedence over that of its service.
-                    if (endpoint.equalsIgnoreCase(MeshNames.formatName(service + "/" + method))) {
-                        methodConfigsByEndpoint.put(endpoint, methodConfig);
-                        isUsed = true;
-                    } else if (method.isEmpty() && Strings.CI.startsWith(endpoint, prefix)) {
-                        methodConfigsByEndpoint.putIfAbsent(endpoint, methodConfig);
-                        isUsed = true;
-                    }
-                }
-            }
-            if (!isUsed) {
-                omissions.add(
-                        formatLocation(methodConfig) + ": this 'methodConfig' names no traced gRPC service or method");
+        for (ConfigNode document : documents) {
+            Config config = new Config(
+                    document.withoutCase(),
+                    ConfigFiles.findOwner(document, Stream.empty(), serviceNames),
+                    new HashMap<>());
+            configs.add(config);
+            for (ConfigNode method : config.node().listItems("methodConfig")) {
+                readPolicy(config.node(), method, List.of());
+                method.listItems("name")
+                        .forEach(name -> config.methodsByName()
+                                .putIfAbsent(
+                                        ("/" + name.getText("service") + "/" + name.getText("method"))
+                                                .toLowerCase(Locale.ROOT),
+                                        method));
             }
         }
     }
 
-    static boolean isServiceConfig(YamlNode document) {
-        return findNode(document, "methodConfig").isPresent();
+    static boolean isServiceConfig(ConfigNode document) {
+        return document.withoutCase().hasNode("methodConfig");
     }
 
+    /** A channel has one config. Of several for a method, the caller has those that its name is in the path of. */
     @Override
-    public Optional<CallPolicy> findPolicy(String caller, EndpointId callee) {
-        return Optional.ofNullable(methodConfigsByEndpoint.get(callee.name())).map(methodConfig -> {
-            CallPolicy policy = readPolicy(methodConfig);
-            findNode(config, "retryThrottling").ifPresent(throttling -> {
-                // Each failure takes a token, and a retry needs more than half of them.
-                int retryCount = (throttling.getValue("maxTokens").asInteger(1, 1000) - 1) / 2;
-                policy.addLimit(CallLimit.RETRY_BUDGET, caller, callee.service(), retryCount, throttling);
-                omissions.add(
-                        formatLocation(throttling) + ": 'retryThrottling' starts each request with all its tokens");
-            });
-            return policy;
-        });
+    public List<CallPolicy> listPolicies(TracedCall call) {
+        List<RequestLine> lines =
+                call.lines().stream().filter(RequestLine::isComplete).toList();
+        List<Config> candidates = configs.stream()
+                .filter(config ->
+                        lines.stream().anyMatch(line -> config.findMethod(line).isPresent()))
+                .toList();
+        List<Config> ownConfigs = candidates.stream()
+                .filter(config -> config.owner().equals(Optional.of(call.caller())))
+                .toList();
+        List<CallPolicy> policies = new ArrayList<>();
+        for (Config config : ownConfigs.isEmpty() ? candidates : ownConfigs) {
+            lines.stream()
+                    .flatMap(line -> config.findMethod(line).stream())
+                    .distinct()
+                    .forEach(method -> {
+                        usedMethods.add(method);
+                        CallPolicy policy = readPolicy(
+                                config.node(), method, call.listErrorStatuses().toList());
+                        config.node()
+                                .findNode("retryThrottling")
+                                .ifPresent(throttling -> addThrottling(throttling, call, policy));
+                        policies.add(policy);
+                    });
+        }
+        return policies;
     }
 
-    private CallPolicy readPolicy(YamlNode methodConfig) {
-        CallPolicy policy = new CallPolicy(methodConfig);
-        policy.totalTimeoutMs = findDurationMs(methodConfig, "timeout").orElse(CallPolicy.NO_TIMEOUT_MS);
-        YamlNode retries = findNode(methodConfig, "retryPolicy").orElse(null);
-        YamlNode hedging = findNode(methodConfig, "hedgingPolicy").orElse(null);
+    /** Each failure takes a token, and a retry needs more than half of them. */
+    private void addThrottling(ConfigNode throttling, TracedCall call, CallPolicy policy) {
+        int tokenCount = throttling.findInteger(1, 1000, "maxTokens").orElse(1);
+        policy.addLimit(CallLimit.RETRY_BUDGET, call, (tokenCount - 1) / 2, throttling);
+        throttling.ignoreKeys("tokenRatio");
+        omissions.add(throttling.formatLocation() + ": 'retryThrottling' starts each request with all its tokens");
+    }
+
+    private CallPolicy readPolicy(ConfigNode config, ConfigNode method, List<String> errorStatuses) {
+        CallPolicy policy = new CallPolicy(method);
+        policy.totalTimeoutMs = method.findDurationMs("timeout").orElse(CallPolicy.NO_TIMEOUT_MS);
+        ConfigNode retries = method.findNode("retryPolicy").orElse(null);
+        ConfigNode hedging = method.findNode("hedgingPolicy").orElse(null);
         if (retries != null && hedging != null) {
-            throw methodConfig.createError("a 'methodConfig' cannot have both 'retryPolicy' and 'hedgingPolicy'");
+            throw method.getYaml().createError("a 'methodConfig' cannot have both 'retryPolicy' and 'hedgingPolicy'");
         } else if (retries != null) {
             policy.attemptCount = readAttemptCount(retries);
-            policy.retriedResults = listResults(listItems(retries, "retryableStatusCodes"));
-            policy.backoffMs = findDurationMs(retries, "initialBackoff").orElse(0L);
-            policy.maxBackoffMs = findDurationMs(retries, "maxBackoff").orElse(policy.maxBackoffMs);
-            policy.backoffMultiplier =
-                    retries.readOrDefault("backoffMultiplier", ConfigFiles::readDecimal, BigDecimal.ONE);
+            policy.retriedResults = listResults(retries.listTexts("retryableStatusCodes"), errorStatuses);
+            policy.backoffMs = retries.findDurationMs("initialBackoff").orElse(0L);
+            policy.maxBackoffMs = retries.findDurationMs("maxBackoff").orElse(policy.maxBackoffMs);
+            policy.backoffMultiplier = retries.findNode("backoffMultiplier")
+                    .map(ConfigNode::readDecimal)
+                    .orElse(BigDecimal.ONE);
+            Stream.of("maxAttempts", "initialBackoff", "maxBackoff", "backoffMultiplier", "retryableStatusCodes")
+                    .filter(key -> !retries.hasNode(key))
+                    .forEach(key -> omissions.add(retries.formatLocation()
+                            + ": this 'retryPolicy' lacks the required key '" + key + "', so a client may ignore it"));
         } else if (hedging != null) {
             policy.attemptCount = readAttemptCount(hedging);
-            policy.retriedResults = listResults(listItems(hedging, "nonFatalStatusCodes"));
-            policy.hedgeDelayMs = findDurationMs(hedging, "hedgingDelay").orElse(0L);
+            policy.retriedResults = listResults(hedging.listTexts("nonFatalStatusCodes"), errorStatuses);
+            policy.hedgeDelayMs = hedging.findDurationMs("hedgingDelay").orElse(0L);
         }
-        if (findText(config, "loadBalancingPolicy").orElse("").equalsIgnoreCase("round_robin")
-                || listItems(config, "loadBalancingConfig").stream()
-                        .limit(1)
-                        .anyMatch(item -> findNode(item, "round_robin").isPresent())) {
+        // The first policy of the list replaces the older key.
+        boolean isRoundRobin = config.getText("loadBalancingPolicy").equalsIgnoreCase("round_robin");
+        if (config.listItems("loadBalancingConfig").stream()
+                .findFirst()
+                .map(item -> item.hasNode("round_robin"))
+                .orElse(isRoundRobin)) {
             policy.hasFailover = true;
         }
         return policy;
     }
 
     /** The specification requires {@code maxAttempts}, but the configs of Google's APIs may omit it. */
-    private static int readAttemptCount(YamlNode policy) {
-        return Math.min(MAX_ATTEMPT_COUNT, policy.readInteger("maxAttempts", 1, Integer.MAX_VALUE, 1));
+    private static int readAttemptCount(ConfigNode policy) {
+        return Math.min(
+                MAX_ATTEMPT_COUNT,
+                policy.findInteger(1, Integer.MAX_VALUE, "maxAttempts").orElse(1));
     }
 
     /** The deadline covers all attempts, so no retry follows a {@code timeout}. */
-    private static List<String> listResults(List<YamlNode> statusCodes) {
-        return statusCodes.stream()
-                .flatMap(code -> switch (code.asString().toUpperCase(Locale.ROOT)) {
-                    case "14", "UNAVAILABLE" -> Stream.of("unavailable");
-                    case "13", "INTERNAL" -> Stream.of("error");
-                    default -> Stream.<String>empty();
-                })
-                .distinct()
-                .sorted()
+    private static List<String> listResults(List<String> statusCodes, List<String> errorStatuses) {
+        List<String> statuses =
+                statusCodes.stream().map(SpanOutcome::formatGrpcStatus).toList();
+        return Stream.of(
+                        statuses.containsAll(errorStatuses) ? "error" : "",
+                        statuses.contains("UNAVAILABLE") ? "unavailable" : "")
+                .filter(result -> !result.isEmpty())
                 .toList();
+    }
+
+    @Override
+    public void reportUnusedSettings() {
+        for (Config config : configs) {
+            for (ConfigNode method : config.node().listItems("methodConfig")) {
+                if (usedMethods.contains(method)) {
+                    method.reportUnreadKeys("method", omissions);
+                } else {
+                    omissions.add(method.formatLocation() + ": this 'methodConfig' applies to no traced gRPC call");
+                }
+            }
+            config.node().ignoreKeys("methodConfig");
+            config.node().reportUnreadKeys("service config", omissions);
+        }
     }
 }

@@ -18,6 +18,11 @@ final class HandlerAnalysis {
     /** A span ends a little after its caller has gone on. */
     private static final long END_TOLERANCE_US = 200;
 
+    /** Some libraries truncate the start of each span to a millisecond, and add the exact duration. */
+    private static final long COARSE_CLOCK_US = 1000;
+    /** A connection that fails after a longer time was not refused. */
+    private static final long MAX_REFUSAL_US = 100_000;
+
     /** The attempts of one call. */
     private static final class Chain {
         final EndpointId callee;
@@ -27,8 +32,11 @@ final class HandlerAnalysis {
         int attemptCount;
         boolean hasSucceeded;
         String instance = "";
+        /** Identifies the request among those to {@link #callee}. Empty if it is unknown. */
+        final String request;
 
-        Chain(EndpointId callee, long startUs) {
+        Chain(EndpointId callee, long startUs, String request) {
+            this.request = request;
             this.callee = callee;
             this.startUs = startUs;
         }
@@ -40,9 +48,18 @@ final class HandlerAnalysis {
     private final Map<EndpointId, Chain> lastChainsByCallee = new HashMap<>();
     private final Map<EndpointId, Chain> failedChainsByCallee = new HashMap<>();
 
-    /** {@code callees} has the callee of each attempt of {@code handler}. */
-    HandlerAnalysis(CallTree.Handler handler, List<EndpointId> callees, EndpointProfile profile) {
+    private final SpanOutcome outcome;
+    /** Whether the spans leave open how an attempt has failed, or whether another has repeated it. */
+    private boolean isAmbiguous;
+
+    /**
+     * @param callees the callee of each attempt of {@code handler}
+     * @param client the span of the handler's caller, or null
+     */
+    HandlerAnalysis(
+            CallTree.Handler handler, @Nullable TraceSpan client, List<EndpointId> callees, EndpointProfile profile) {
         this.handler = handler.span();
+        this.outcome = classifyHandler(handler.span(), client, profile);
         this.profile = profile;
         for (int index = 0; index < callees.size(); index++) {
             addAttempt(handler.attempts().get(index), callees.get(index));
@@ -53,20 +70,46 @@ final class HandlerAnalysis {
         return SpanOutcome.valueOf(summary.findTag(SpanSummaries.OUTCOME));
     }
 
+    /** Without a status, a handler has the failure that its caller was answered with. It has succeeded only if its library marks no success. */
+    private static SpanOutcome classifyHandler(TraceSpan handler, @Nullable TraceSpan client, EndpointProfile profile) {
+        SpanOutcome outcome = getOutcome(handler);
+        if (outcome != SpanOutcome.UNMARKED && outcome != SpanOutcome.UNKNOWN) {
+            return outcome;
+        }
+        if (client != null && (getOutcome(client).isFailure() || getOutcome(client) == SpanOutcome.REJECTED)) {
+            return client.tags().containsKey(SpanSummaries.ERROR_STATUS) ? SpanOutcome.ERROR : SpanOutcome.UNKNOWN;
+        }
+        return outcome == SpanOutcome.UNMARKED && !profile.hasSuccessStatus ? SpanOutcome.OK : SpanOutcome.UNKNOWN;
+    }
+
     private void addAttempt(Attempt attempt, EndpointId callee) {
         TraceSpan span = attempt.getSpan();
         CallProfile call = profile.callsByCallee.computeIfAbsent(callee, key -> new CallProfile());
-        long durationUs = span.endUs() - span.startUs();
+        call.requests.addAttempt(attempt);
+        long endUs = span.startUs() + span.getDurationUs();
         // The callee's clock may be skewed, so its span shows no overlap with the end of the handler.
-        long endUs = attempt.client() == null && span.kind() != TraceSpan.Kind.CONSUMER
-                ? Math.min(span.endUs(), handler.endUs())
-                : span.endUs();
+        if (attempt.client() == null && span.kind() != TraceSpan.Kind.CONSUMER && handler.hasEnd()) {
+            endUs = Math.min(endUs, handler.endUs());
+        }
         Result result = classifyAttempt(attempt);
+        isAmbiguous |= result != Result.OK && !span.hasEnd();
         String instance =
                 attempt.callees().isEmpty() ? "" : attempt.callees().get(0).instance();
-        Chain chain = failedChainsByCallee.remove(callee);
+        String request = attempt.client() == null ? "" : span.findTag(SpanSummaries.STATEMENT, SpanSummaries.REQUEST);
+        Chain chain = failedChainsByCallee.get(callee);
+        // Another request to the same endpoint, such as a compensation, is no retry.
+        if (chain != null && (request.isEmpty() || chain.request.isEmpty() || request.equals(chain.request))) {
+            failedChainsByCallee.remove(callee);
+        } else {
+            chain = null;
+        }
         Chain lastChain = lastChainsByCallee.get(callee);
         boolean isRetry = chain != null && chain.endUs <= span.startUs() + END_TOLERANCE_US;
+        isAmbiguous |= isRetry
+                && request.isEmpty()
+                && attempt.callees().isEmpty()
+                && outcome != SpanOutcome.OK
+                && span.findTag(SpanSummaries.RESENT).isEmpty();
         // Only the client's mark tells a hedged attempt from another call in parallel.
         boolean isHedged = !isRetry
                 && lastChain != null
@@ -74,7 +117,7 @@ final class HandlerAnalysis {
                 && !span.findTag(SpanSummaries.RESENT).isEmpty();
         chain = isHedged ? lastChain : isRetry ? chain : null;
         if (chain == null) {
-            chain = new Chain(callee, span.startUs());
+            chain = new Chain(callee, span.startUs(), request);
             chains.add(chain);
         } else {
             if (chain.attemptCount == 1 && isHedged) {
@@ -90,27 +133,62 @@ final class HandlerAnalysis {
         chain.attemptCount++;
         chain.instance = instance;
         if (result == Result.OK) {
-            call.successTimesUs.accept(durationUs);
+            if (span.hasEnd()) {
+                call.successTimesUs.accept(span.getDurationUs());
+            }
             chain.endUs = chain.hasSucceeded ? Math.min(chain.endUs, endUs) : endUs;
             chain.hasSucceeded = true;
         } else if (!chain.hasSucceeded) {
             chain.endUs = Math.max(chain.endUs, endUs);
             chain.failures.add(result);
             failedChainsByCallee.put(callee, chain);
-            if (result == Result.TIMEOUT) {
-                call.timeoutTimesUs.accept(durationUs);
+            if (result == Result.TIMEOUT && span.hasEnd() && !isAmbiguous) {
+                call.timeoutTimesUs.accept(span.getDurationUs());
             }
         }
     }
 
     /** In a mesh, a handler that answers with a failure gives {@code error}, whatever its status. */
-    private static Result classifyAttempt(Attempt attempt) {
-        SpanOutcome outcome = getOutcome(attempt.getSpan());
+    private Result classifyAttempt(Attempt attempt) {
+        SpanOutcome attemptOutcome = getOutcome(attempt.getSpan());
+        long durationUs = attempt.getSpan().getDurationUs();
+        if (!attemptOutcome.isFailure()) {
+            return Result.OK;
+        }
+        if (attemptOutcome == SpanOutcome.UNANSWERED || attemptOutcome == SpanOutcome.CANCELLED) {
+            if (attempt.client() != null
+                    && attempt.callees().stream().anyMatch(callee -> callee.getDurationUs() > durationUs)) {
+                return Result.TIMEOUT;
+            }
+            isAmbiguous |= attemptOutcome == SpanOutcome.CANCELLED
+                    || !attempt.callees().isEmpty()
+                    || durationUs > MAX_REFUSAL_US;
+            return attemptOutcome.toResult();
+        }
         boolean isAnswered = attempt.callees().stream()
-                .anyMatch(callee -> getOutcome(callee) == outcome
-                        && callee.endUs() - callee.startUs()
-                                <= attempt.getSpan().endUs() - attempt.getSpan().startUs());
-        return outcome.isFailure() && isAnswered ? Result.ERROR : outcome.toResult();
+                .anyMatch(callee -> getOutcome(callee) == attemptOutcome && callee.getDurationUs() <= durationUs);
+        return isAnswered ? Result.ERROR : attemptOutcome.toResult();
+    }
+
+    /** A handler without a duration shows no call that outlasts it. */
+    private boolean isAwaited(Chain chain) {
+        boolean isCoarse = handler.startUs() % COARSE_CLOCK_US == 0 && chain.startUs % COARSE_CLOCK_US == 0;
+        return handler.getDurationUs() == 0
+                || chain.endUs <= handler.endUs() + END_TOLERANCE_US + (isCoarse ? COARSE_CLOCK_US : 0);
+    }
+
+    private SpanOutcome getShapeOutcome(List<Chain> failedChains) {
+        if (isAmbiguous) {
+            return SpanOutcome.UNKNOWN;
+        }
+        if (!failedChains.isEmpty()) {
+            return outcome;
+        }
+        // If the handler fails although each retry has succeeded, those may be other requests with the same path.
+        if (outcome.isFailure() && chains.stream().anyMatch(chain -> !chain.failures.isEmpty())) {
+            return SpanOutcome.UNKNOWN;
+        }
+        return outcome == SpanOutcome.UNKNOWN ? SpanOutcome.OK : outcome;
     }
 
     HandlerShape createShape() {
@@ -121,12 +199,16 @@ final class HandlerAnalysis {
         int stage = -1;
         long stageEndUs = Long.MIN_VALUE;
         long waitTimeUs = 0;
+        long firstEndUs = Long.MAX_VALUE;
         for (Chain chain : chains) {
-            boolean isAwaited = chain.endUs <= handler.endUs() + END_TOLERANCE_US;
+            boolean isAwaited = isAwaited(chain);
             if (countsByCallee.merge(chain.callee, 1, Integer::sum) <= MAX_REPEAT_COUNT || !chain.failures.isEmpty()) {
                 if (stageEndUs <= chain.startUs + Math.min(END_TOLERANCE_US, (chain.endUs - chain.startUs) / 2)) {
                     stage++;
+                    firstEndUs = Long.MAX_VALUE;
                 }
+                profile.hasSequenceInBranch |= failedChains.isEmpty() && firstEndUs <= chain.startUs;
+                firstEndUs = Math.min(firstEndUs, chain.endUs);
                 calls.add(new HandlerShape.Call(
                         chain.callee,
                         List.copyOf(chain.failures),
@@ -143,10 +225,11 @@ final class HandlerAnalysis {
             }
         }
         calls.sort(Comparator.comparingInt(HandlerShape.Call::stage).thenComparing(HandlerShape.Call::callee));
-        if (getOutcome(handler) == SpanOutcome.OK) {
-            profile.ownTimesUs.accept(Math.max(0, handler.endUs() - handler.startUs() - waitTimeUs));
+        SpanOutcome shapeOutcome = getShapeOutcome(failedChains);
+        if (shapeOutcome == SpanOutcome.OK && handler.hasEnd()) {
+            profile.ownTimesUs.accept(Math.max(0, handler.getDurationUs() - waitTimeUs));
         }
-        return new HandlerShape(getOutcome(handler), calls);
+        return new HandlerShape(shapeOutcome, calls);
     }
 
     private static @Nullable EndpointId findFailedPredecessor(Chain chain, List<Chain> failedChains) {

@@ -7,6 +7,7 @@ import org.ldfi.mesh.Result;
 /**
  * What one invocation of a handler did, without its times.
  *
+ * @param outcome {@code UNKNOWN} if the invocation does not show how the handler deals with its failed attempts
  * @param calls by stage, and then by callee
  */
 record HandlerShape(SpanOutcome outcome, List<Call> calls) {

@@ -2,92 +2,204 @@ package org.ldfi.importer;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.ldfi.mesh.MeshLimits;
-import org.ldfi.meshfile.YamlNode;
 
 /** Sets the replicas, owners and zones of a drafted mesh from Kubernetes workloads. */
 final class KubernetesSettings {
-    private KubernetesSettings() {}
+    /** The labels in which the versions of one component differ. */
+    private static final Pattern VERSION_LABEL =
+            Pattern.compile("(?i)(?:.*[/_-])?(?:version|revision|rev|track|color|colour|canary|slot|zone|chart)");
 
-    /** {@code services} maps each name to its keys. The workloads of one service, such as its versions, add up. */
-    static void applyWorkloads(
-            List<YamlNode> resources, Map<String, Map<String, Object>> services, Collection<String> omissions) {
-        Map<String, List<YamlNode>> workloadsByService = new TreeMap<>();
-        for (YamlNode resource : resources) {
-            if (ConfigFiles.hasKind(resource, "Deployment", "StatefulSet")) {
-                listNames(resource)
-                        .map(MeshNames::formatName)
-                        .filter(services::containsKey)
-                        .findFirst()
-                        .ifPresentOrElse(
-                                name -> workloadsByService
-                                        .computeIfAbsent(name, key -> new ArrayList<>())
-                                        .add(resource),
-                                () -> omissions.add(ConfigFiles.formatLocation(resource)
-                                        + ": no name or label of this workload is that of a traced service"));
-            }
-        }
-        ZonePlacement placement = new ZonePlacement(resources, services, omissions);
-        workloadsByService.forEach((name, workloads) -> {
-            Map<String, Object> service = Objects.requireNonNull(services.get(name));
-            YamlNode first = workloads.get(0);
-            long replicaCount = workloads.stream()
-                    .mapToLong(workload -> countReplicas(workload, resources))
-                    .sum();
-            if (replicaCount < 1 || replicaCount > MeshLimits.MAX_REPLICAS) {
-                omissions.add(
-                        ConfigFiles.formatLocation(first) + ": a service cannot have " + replicaCount + " replicas");
-            } else {
-                service.put("replicas", ConfigFiles.createValue(replicaCount, first));
-                List<String> zones = workloads.stream()
-                        .flatMap(workload -> placement.listZones(workload, countReplicas(workload, resources)).stream())
-                        .toList();
-                if (zones.size() == replicaCount) {
-                    service.put("zones", ConfigFiles.createValue(zones, first));
-                } else if (!zones.isEmpty()) {
-                    omissions.add(ConfigFiles.formatLocation(first) + ": only some workloads of " + name
-                            + " are bound to zones, so their placement is not imported");
-                }
-            }
-            Stream.of("owner", "team")
-                    .flatMap(label -> ConfigFiles.findText(first, "metadata", "labels", label).stream())
-                    .findFirst()
-                    .ifPresent(
-                            owner -> service.put("owner", ConfigFiles.createValue(MeshNames.formatName(owner), first)));
-        });
+    /**
+     * The replicas that can serve a call.
+     *
+     * @param zones one for each replica, or none if no constraint binds them
+     * @param isAssumed whether the documents allow more replicas or zones too
+     */
+    private record Replicas(long count, List<String> zones, ConfigNode origin, boolean isAssumed) {}
+
+    private final KubernetesCluster cluster;
+    private final ZonePlacement placement;
+    private final List<ConfigNode> autoscalers;
+    private final Collection<String> omissions;
+    private final Map<String, Map<String, Object>> services;
+
+    /** {@code services} maps each name to its keys. */
+    KubernetesSettings(
+            KubernetesCluster cluster,
+            List<ConfigNode> resources,
+            Map<String, Map<String, Object>> services,
+            Collection<String> omissions) {
+        this.cluster = cluster;
+        this.services = services;
+        this.omissions = omissions;
+        placement = new ZonePlacement(resources, cluster.getWorkloads(), services, omissions);
+        autoscalers = resources.stream()
+                .filter(resource -> resource.hasKind("HorizontalPodAutoscaler"))
+                .toList();
     }
 
-    /** Returns the names that the spans of {@code workload} may have, the most likely first. */
-    private static Stream<String> listNames(YamlNode workload) {
-        Stream<String> declaredNames =
-                ConfigFiles.listItems(workload, "spec", "template", "spec", "containers").stream()
-                        .flatMap(container -> ConfigFiles.listItems(container, "env").stream())
-                        .filter(variable ->
-                                ConfigFiles.findText(variable, "name").equals(Optional.of("OTEL_SERVICE_NAME")))
-                        .flatMap(variable -> ConfigFiles.findText(variable, "value").stream());
-        Stream<String> labels = Stream.of("app.kubernetes.io/name", "app")
-                .flatMap(label ->
-                        ConfigFiles.findText(workload, "spec", "template", "metadata", "labels", label).stream());
-        return Stream.of(declaredNames, ConfigFiles.findText(workload, "metadata", "name").stream(), labels)
-                .flatMap(names -> names);
+    /** Returns whether {@code service} has running pods with {@code labels}. */
+    boolean hasReplicas(String service, Map<String, String> labels) {
+        return cluster.listServingWorkloads(service).stream()
+                .anyMatch(workload -> workload.hasLabels(labels) && countReplicas(workload) > 0);
+    }
+
+    /** A service has one set of replicas, so it gets the smallest of those that {@code subsets}, which are labels of pods, select. */
+    void applyWorkloads(String name, Collection<Map<String, String>> subsets) {
+        List<Workload> workloads = cluster.listServingWorkloads(name);
+        if (workloads.isEmpty()) {
+            return;
+        }
+        Map<String, Object> service = Objects.requireNonNull(services.get(name));
+        List<Replicas> alternatives = subsets.stream()
+                .flatMap(labels ->
+                        listAlternatives(
+                                name,
+                                workloads.stream()
+                                        .filter(workload -> workload.hasLabels(labels))
+                                        .toList())
+                                .stream())
+                .toList();
+        Replicas replicas = selectPessimistic(alternatives)
+                .orElse(new Replicas(0, List.of(), workloads.get(0).getOrigin(), false));
+        if (replicas.count() < 1 || replicas.count() > MeshLimits.MAX_REPLICAS) {
+            omissions.add(
+                    replicas.origin().formatLocation() + ": a service cannot have " + replicas.count() + " replicas");
+        } else {
+            setReplicas(name, service, replicas);
+        }
+        workloads.stream()
+                .flatMap(workload -> Stream.of("owner", "team")
+                        .flatMap(label -> workload.findNode("metadata", "labels", label).stream())
+                        .limit(1))
+                .min(Comparator.comparing(ConfigNode::getText))
+                .ifPresent(owner ->
+                        service.put("owner", SourcedValue.ofConfigured(MeshNames.formatName(owner.getText()), owner)));
+    }
+
+    private void setReplicas(String name, Map<String, Object> service, Replicas replicas) {
+        service.put("replicas", SourcedValue.ofConfigured(replicas.count(), replicas.origin(), replicas.isAssumed()));
+        List<String> tracedZones = StepValues.listTexts(service, "zones");
+        if (!replicas.zones().isEmpty()) {
+            service.put("zones", SourcedValue.ofConfigured(replicas.zones(), replicas.origin(), replicas.isAssumed()));
+        } else if (tracedZones.size() > replicas.count()) {
+            // The traces do not show which of their instances these replicas are.
+            service.put("zones", SourcedValue.ofAssumed(tracedZones.subList(0, 1)));
+        }
+        if (replicas.isAssumed()) {
+            omissions.add(
+                    name
+                            + " has several namespaces, patches, components or subsets that differ, so it gets the fewest replicas and zones of those");
+        }
+    }
+
+    /** The versions of one component in one namespace add up. */
+    private List<Replicas> listAlternatives(String service, List<Workload> workloads) {
+        Set<String> namespaces = workloads.stream()
+                .map(Workload::namespace)
+                .filter(namespace -> !namespace.isEmpty())
+                .collect(Collectors.toCollection(TreeSet::new));
+        List<Replicas> alternatives = new ArrayList<>();
+        for (String namespace : namespaces.isEmpty() ? Set.of("") : namespaces) {
+            Map<String, List<Workload>> variantsByName = workloads.stream()
+                    .filter(workload -> workload.mayBeInNamespace(namespace) && countReplicas(workload) > 0)
+                    .collect(Collectors.groupingBy(Workload::name, TreeMap::new, Collectors.toList()));
+            Collection<List<List<Workload>>> components = variantsByName.values().stream()
+                    .collect(Collectors.groupingBy(
+                            variants -> cluster.hasSelector(service) ? "" : formatComponent(variants),
+                            TreeMap::new,
+                            Collectors.toList()))
+                    .values();
+            components.forEach(component -> alternatives.add(sumReplicas(component)));
+        }
+        return alternatives;
+    }
+
+    /** Uses the labels that all variants of a workload have. */
+    private static String formatComponent(List<Workload> variants) {
+        Map<String, String> labels = new TreeMap<>(variants.get(0).podLabels());
+        variants.forEach(
+                variant -> labels.entrySet().retainAll(variant.podLabels().entrySet()));
+        labels.keySet().removeIf(VERSION_LABEL.asMatchPredicate());
+        return labels.toString();
+    }
+
+    /** Each item of {@code component} has the documents of one workload, of which one is deployed. */
+    private Replicas sumReplicas(List<List<Workload>> component) {
+        Map<Workload, Integer> countsByWorkload = new LinkedHashMap<>();
+        boolean isAssumed = false;
+        for (List<Workload> variants : component) {
+            int count = variants.stream().mapToInt(this::countReplicas).min().orElseThrow();
+            Function<Workload, List<String>> zoneFinder = variant -> placement.listZones(Map.of(variant, count));
+            countsByWorkload.put(
+                    Collections.min(
+                            variants,
+                            Comparator.comparing(zoneFinder, ZonePlacement.SPREAD_ORDER)
+                                    .thenComparing(this::countReplicas)),
+                    count);
+            isAssumed |= variants.stream()
+                            .map(variant -> List.of(countReplicas(variant), zoneFinder.apply(variant)))
+                            .distinct()
+                            .count()
+                    > 1;
+        }
+        return new Replicas(
+                countsByWorkload.values().stream().mapToLong(Integer::longValue).sum(),
+                placement.listZones(countsByWorkload),
+                countsByWorkload.keySet().iterator().next().getOrigin(),
+                isAssumed);
+    }
+
+    private static Optional<Replicas> selectPessimistic(List<Replicas> alternatives) {
+        return alternatives.stream()
+                .min(Comparator.comparingLong(Replicas::count))
+                .map(smallest -> new Replicas(
+                        smallest.count(),
+                        alternatives.stream()
+                                .map(replicas -> replicas.zones().stream()
+                                        .limit(smallest.count())
+                                        .toList())
+                                .min(ZonePlacement.SPREAD_ORDER)
+                                .orElseThrow(),
+                        smallest.origin(),
+                        alternatives.stream()
+                                .anyMatch(replicas -> replicas.isAssumed()
+                                        || replicas.count() != smallest.count()
+                                        || !replicas.zones().equals(smallest.zones()))));
     }
 
     /** An autoscaler may go down to its minimum. Both counts are 1 by default. */
-    private static int countReplicas(YamlNode workload, List<YamlNode> resources) {
-        Optional<YamlNode> autoscaler = resources.stream()
-                .filter(resource -> ConfigFiles.hasKind(resource, "HorizontalPodAutoscaler")
-                        && ConfigFiles.findText(resource, "spec", "scaleTargetRef", "name")
-                                .equals(ConfigFiles.findText(workload, "metadata", "name")))
-                .findFirst();
-        return ConfigFiles.findNode(
-                        autoscaler.orElse(workload), "spec", autoscaler.isPresent() ? "minReplicas" : "replicas")
-                .map(count -> count.asInteger(0, Integer.MAX_VALUE))
+    private int countReplicas(Workload workload) {
+        int count = workload.findNode("spec", "replicas")
+                .flatMap(node -> node.findInteger(0, Integer.MAX_VALUE))
                 .orElse(1);
+        return autoscalers.stream()
+                .filter(autoscaler ->
+                        autoscaler.getText("spec", "scaleTargetRef", "name").equals(workload.name())
+                                && autoscaler
+                                        .findText("spec", "scaleTargetRef", "kind")
+                                        .map(workload.getOrigin()::hasKind)
+                                        .orElse(true)
+                                && workload.mayBeInNamespace(Workload.getNamespace(autoscaler)))
+                .mapToInt(autoscaler -> autoscaler
+                        .findInteger(0, Integer.MAX_VALUE, "spec", "minReplicas")
+                        .orElse(1))
+                .min()
+                .orElse(count);
     }
 }

@@ -1,13 +1,13 @@
 package org.ldfi.importer;
 
-import static org.ldfi.importer.ConfigFiles.findNode;
-import static org.ldfi.importer.ConfigFiles.findText;
-import static org.ldfi.importer.ConfigFiles.listItems;
-
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,6 +27,7 @@ final class MeshComments {
     private static final String COPY_PREFIX = "# Line: ";
 
     private final List<String> lines;
+    private final Map<String, Set<String>> keysBySubject = new HashMap<>();
     private final Map<List<String>, List<Line>> linesByKey = new LinkedHashMap<>();
 
     /** @param text the line without its indentation and comment */
@@ -42,9 +43,9 @@ final class MeshComments {
             return;
         }
         YamlNode root = YamlTreeBuilder.parse(meshText, "the mesh");
-        findNode(root, "flows").stream()
+        Stream.ofNullable(root.findValue("flows"))
                 .flatMap(flows -> flows.asMapping().values().stream())
-                .flatMap(flow -> findNode(flow.value(), "entry").stream())
+                .flatMap(flow -> Stream.ofNullable(flow.value().findValue("entry")))
                 .forEach(entry -> addStep(CLIENT, entry));
         root.getValue("services").asMapping().forEach((name, service) -> {
             addMapping(name, service.value());
@@ -75,15 +76,19 @@ final class MeshComments {
                 .collect(Collectors.joining());
     }
 
+    Set<String> listKeys(String subject) {
+        return keysBySubject.getOrDefault(subject, Set.of());
+    }
+
     String getComment(String subject, String key) {
         return listLines(subject, key).stream().findFirst().map(Line::comment).orElse("");
     }
 
     private void addStep(String endpoint, YamlNode step) {
-        findText(step, "name")
-                .or(() -> findText(step, "call"))
-                .ifPresent(name -> addMapping(formatSubject(endpoint, name), step));
-        Stream.concat(listItems(step, "parallel").stream(), findNode(step, "fallback").stream())
+        Optional.ofNullable(step.findValue("name"))
+                .or(() -> Optional.ofNullable(step.findValue("call")))
+                .ifPresent(name -> addMapping(formatSubject(endpoint, name.asString()), step));
+        Stream.concat(step.readList("parallel").stream(), Stream.ofNullable(step.findValue("fallback")))
                 .forEach(child -> addStep(endpoint, child));
     }
 
@@ -98,6 +103,9 @@ final class MeshComments {
     }
 
     private void addLine(Line line) {
+        keysBySubject
+                .computeIfAbsent(line.subject(), subject -> new HashSet<>())
+                .add(line.key());
         linesByKey
                 .computeIfAbsent(List.of(line.subject(), line.key()), key -> new ArrayList<>())
                 .add(line);

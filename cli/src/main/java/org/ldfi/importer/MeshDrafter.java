@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.apache.commons.lang3.StringUtils;
+import org.apache.commons.lang3.Strings;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.MeshLimits;
 import org.ldfi.model.InputException;
@@ -39,7 +41,7 @@ final class MeshDrafter {
     static Map<String, Object> buildMesh(TraceProfile traces, Collection<String> omissions) {
         MeshDrafter drafter = new MeshDrafter(traces, omissions);
         Map<String, Object> flows = new LinkedHashMap<>();
-        findEntries(traces).forEach(entry -> flows.put(entry.service() + "_" + entry.name(), drafter.buildFlow(entry)));
+        findEntries(traces).forEach(entry -> flows.put(formatFlowName(entry), drafter.buildFlow(entry)));
         Map<String, Object> services = new LinkedHashMap<>();
         drafter.endpointsByService.forEach((name, endpoints) -> {
             List<String> zones = traces.replicaZones().get(name);
@@ -67,6 +69,17 @@ final class MeshDrafter {
         mesh.put("scopes", scopes);
         mesh.put("services", services);
         return mesh;
+    }
+
+    /** Returns the traced endpoint that the {@code call} of a step stands for. */
+    static EndpointId parseCallee(String target) {
+        return new EndpointId(
+                StringUtils.substringBefore(target, '.'),
+                Strings.CS.removeEnd(StringUtils.substringAfter(target, '.'), NESTED_SUFFIX));
+    }
+
+    static String formatFlowName(EndpointId entry) {
+        return entry.service() + "_" + entry.name();
     }
 
     /** An orphan is an entry only if nothing calls its endpoint. An endpoint without calls, such as a health check, is none. */
@@ -121,6 +134,11 @@ final class MeshDrafter {
         callPath.remove(endpoint);
         if (profile.hasLoop) {
             omissions.add(endpoint + ": a loop is cut to " + HandlerAnalysis.MAX_REPEAT_COUNT + " calls");
+        }
+        if (profile.hasSequenceInBranch) {
+            omissions.add(
+                    endpoint
+                            + ": calls that follow one another within a parallel branch are further branches, so the handler ends earlier");
         }
         testedAttributes.addAll(steps.getTestedAttributes());
         attributesByEndpoint.put(endpoint, testedAttributes);

@@ -35,6 +35,10 @@ public final class MeshImporter {
         return normalizedText.startsWith(formatFirstLine(normalizedText.substring(normalizedText.indexOf('\n') + 1)));
     }
 
+    static String describeRemovedFlow(String name) {
+        return "the flow " + name + " is removed by an override";
+    }
+
     private static String formatFirstLine(String content) {
         CRC32C checksum = new CRC32C();
         checksum.update(content.getBytes(StandardCharsets.UTF_8));
@@ -46,14 +50,17 @@ public final class MeshImporter {
         YamlNode overrides = overridesFile == null
                 ? null
                 : YamlTreeBuilder.parse(TextFile.read(overridesFile), overridesFile.toString());
-        List<YamlNode> documents = ConfigFiles.readDocuments(configSources);
-        TraceProfile traces = TraceProfiler.readProfile(traceSources);
+        List<ConfigNode> documents = ConfigFiles.readDocuments(configSources);
+        TraceProfile traces = TraceProfiler.readProfile(traceSources, Set.of());
         Set<String> omissions = new TreeSet<>(traces.omissions());
         Map<String, Object> mesh = MeshDrafter.buildMesh(traces, omissions);
-        MeshConfiguration.applyDocuments(mesh, documents, omissions);
-        if (overrides != null) {
-            MeshOverrides.applyOverrides(mesh, overrides);
-        }
+        MeshConfiguration.applyDocuments(mesh, traces, documents, omissions);
+        Set<String> flowNames =
+                Set.copyOf(MeshConfiguration.getChildren(mesh, "flows").keySet());
+        MeshOverrides.applyToMesh(mesh, overrides);
+        flowNames.stream()
+                .filter(name -> !(mesh.get("flows") instanceof Map<?, ?> flows && flows.containsKey(name)))
+                .forEach(name -> omissions.add(describeRemovedFlow(name)));
         String body = MeshText.formatMesh(mesh);
         String content =
                 "# Calls and their order are observed. An assumed value is the pessimistic one. Put corrections into an --overrides file.\n"
@@ -68,7 +75,7 @@ public final class MeshImporter {
                         text, overridesFile == null ? "the imported mesh" : "the imported mesh with " + overridesFile),
                 traces.traceCount(),
                 body.lines()
-                        .filter(line -> line.endsWith("# " + SourcedValue.ASSUMED)
+                        .filter(line -> line.contains("  # " + SourcedValue.ASSUMED)
                                 || line.contains("; " + SourcedValue.ASSUMED))
                         .count(),
                 List.copyOf(omissions));

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.meshfile.YamlNode;
 
 /** Merges the user's corrections into a drafted mesh. They have the form of a mesh file, except that {@code steps} may be a mapping by step name. */
@@ -13,9 +14,25 @@ final class MeshOverrides {
 
     private MeshOverrides() {}
 
+    /** The default zone follows from the corrected zones, and the other corrections may change its scope. */
+    static void applyToMesh(Map<String, Object> mesh, @Nullable YamlNode overrides) {
+        Map<String, YamlNode.Entry> placement =
+                new LinkedHashMap<>(overrides == null ? Map.of() : overrides.asMapping());
+        Map<String, YamlNode.Entry> others = new LinkedHashMap<>(placement);
+        placement
+                .entrySet()
+                .removeIf(entry -> !entry.getKey().equals("services")
+                        && !(entry.getKey().equals("zones")
+                                && entry.getValue().value().items() != null));
+        others.keySet().removeAll(placement.keySet());
+        applyOverrides(mesh, placement);
+        ZonePlacement.addDefaultZone(mesh);
+        applyOverrides(mesh, others);
+    }
+
     @SuppressWarnings("unchecked")
-    static void applyOverrides(Map<String, Object> target, YamlNode overrides) {
-        overrides.asMapping().forEach((key, entry) -> {
+    private static void applyOverrides(Map<String, Object> target, Map<String, YamlNode.Entry> overrides) {
+        overrides.forEach((key, entry) -> {
             YamlNode value = entry.value();
             Object current = target.get(key);
             if (value.text() != null && NULL_TEXTS.contains(value.text())) {
@@ -30,10 +47,10 @@ final class MeshOverrides {
                     if (step == null) {
                         throw stepEntry.key().createUnknownError("step", stepsByName.keySet());
                     }
-                    applyOverrides(step, stepEntry.value());
+                    applyOverrides(step, stepEntry.value().asMapping());
                 });
             } else if (value.entries() != null && current instanceof Map<?, ?> map) {
-                applyOverrides((Map<String, Object>) map, value);
+                applyOverrides((Map<String, Object>) map, value.asMapping());
             } else if (value.entries() != null && isMisspeltName(target, value)) {
                 throw entry.key().createUnknownError("name", target.keySet());
             } else {

@@ -54,7 +54,7 @@ final class MeshText {
                 .append('\n');
     }
 
-    private static String formatInline(Object value) {
+    static String formatInline(Object value) {
         if (value instanceof SourcedValue sourced) {
             return formatInline(sourced.value());
         } else if (value instanceof Map<?, ?> map) {

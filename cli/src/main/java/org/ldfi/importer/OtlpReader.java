@@ -3,7 +3,6 @@ package org.ldfi.importer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +48,8 @@ final class OtlpReader {
             TraceReader.copyZone(reader.resourceTags, span.tags);
             if (span.statusCode.equals("2") || span.statusCode.equals("STATUS_CODE_ERROR")) {
                 span.tags.put(TraceSpan.ERROR_TAG, span.statusMessage);
+            } else if (span.statusCode.equals("1") || span.statusCode.equals("STATUS_CODE_OK")) {
+                span.tags.put("otel.status_code", "OK");
             }
             consumer.accept(new TraceSpan(
                     span.traceId,
@@ -88,11 +89,18 @@ final class OtlpReader {
                 case "startTimeUnixNano", "start_time_unix_nano" -> span.startUs = json.getValueAsLong(0) / 1000;
                 case "endTimeUnixNano", "end_time_unix_nano" -> span.endUs = json.getValueAsLong(0) / 1000;
                 case "attributes" -> readItems(key, () -> readAttribute(span.tags));
+                case "events" -> readItems(key, () -> readEvent(span));
                 case "status" -> readStatus(span);
                 default -> {}
             }
         }
         spans.add(span);
+    }
+
+    private void readEvent(SpanFields span) {
+        Map<String, String> attributes = new HashMap<>();
+        readList("attributes", () -> readAttribute(attributes));
+        TraceReader.copyException(attributes, span.tags);
     }
 
     private void readStatus(SpanFields span) {
@@ -131,9 +139,8 @@ final class OtlpReader {
         tags.put(name, value);
     }
 
-    /** OTLP writes ids as case-insensitive hexadecimal. */
     private String readId() {
-        return readText().toLowerCase(Locale.ROOT);
+        return TraceIds.normalizeId(readText());
     }
 
     private String readText() {

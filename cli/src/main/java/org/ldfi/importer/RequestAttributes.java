@@ -7,9 +7,9 @@ import java.util.TreeMap;
 
 /** Selects the attributes of requests that are categories: those with few values, each of which many traces have. Others may be personal. */
 final class RequestAttributes {
-    private static final int MAX_VALUE_COUNT = 16;
+    static final int MAX_VALUE_COUNT = 16;
+    static final int MIN_TRACE_COUNT = 5;
     private static final int MAX_ATTRIBUTE_COUNT = 200;
-    private static final int MIN_TRACE_COUNT = 5;
 
     private final Map<String, Map<String, Long>> valueCountsByKey = new HashMap<>();
 

@@ -8,7 +8,9 @@ import org.ldfi.mesh.Result;
 record SourcedValue(Object value, String source) {
     static final String ASSUMED = "assumed";
     static final String OVERRIDE = "override";
-    static final String CONFIGURED_PREFIX = "configured in ";
+
+    private static final String CONFIGURED_PREFIX = "configured in ";
+    private static final String AMBIGUOUS_PREFIX = "assumed from ";
 
     private static final String OBSERVED = "observed";
     private static final String LOWER_BOUND = "observed, at least";
@@ -16,7 +18,7 @@ record SourcedValue(Object value, String source) {
 
     /** Returns whether no trace shows that a value with the comment {@code source} holds after the failure {@code result}. */
     static boolean isAssumedFor(String source, String result) {
-        return source.equals(ASSUMED)
+        return source.startsWith(ASSUMED)
                 || source.equals(LOWER_BOUND)
                 || (source.startsWith(PARTLY_OBSERVED_PREFIX) && source.contains(result));
     }
@@ -26,7 +28,21 @@ record SourcedValue(Object value, String source) {
     }
 
     boolean isConfigured() {
-        return source.startsWith(CONFIGURED_PREFIX);
+        return isConfigured(source);
+    }
+
+    /** Returns whether a value with the comment {@code source} comes from configuration, which may be ambiguous. */
+    static boolean isConfigured(String source) {
+        return source.startsWith(CONFIGURED_PREFIX) || source.startsWith(AMBIGUOUS_PREFIX);
+    }
+
+    static SourcedValue ofConfigured(Object value, ConfigNode origin) {
+        return ofConfigured(value, origin, false);
+    }
+
+    /** @param isAssumed whether the configuration allows several values, of which this is the pessimistic one */
+    static SourcedValue ofConfigured(Object value, ConfigNode origin, boolean isAssumed) {
+        return new SourcedValue(value, (isAssumed ? AMBIGUOUS_PREFIX : CONFIGURED_PREFIX) + origin.formatLocation());
     }
 
     static SourcedValue ofObserved(Object value) {

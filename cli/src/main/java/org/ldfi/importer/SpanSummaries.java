@@ -1,5 +1,6 @@
 package org.ldfi.importer;
 
+import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -9,6 +10,8 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.lang3.StringUtils;
+import org.apache.commons.lang3.Strings;
+import org.ldfi.importer.RequestLine.Protocol;
 import org.ldfi.importer.TraceSpan.Kind;
 import org.ldfi.model.Credentials;
 
@@ -27,6 +30,16 @@ final class SpanSummaries {
     static final String RESENT = "resent";
     /** The name of a {@link SpanOutcome}. */
     static final String OUTCOME = "outcome";
+    /** The encoded {@link RequestLine}. It is absent if the span describes no request. */
+    static final String LINE = "line";
+    /** A hash of the statement of a query, or of the destination of a message. */
+    static final String STATEMENT = "statement";
+    /** The status of a failed handler, as in {@link TracedCall#errorStatuses}. */
+    static final String ERROR_STATUS = "error-status";
+    /** Present if the name holds the value of an attribute. It is the name without that value. */
+    static final String GENERIC_NAME = "generic-name";
+    /** The namespace of the Istio sidecar that has recorded the span. */
+    static final String SIDECAR_NAMESPACE = "sidecar-namespace";
     /** Starts the key of each attribute that may select a branch. */
     static final String ATTRIBUTE_PREFIX = "@";
 
@@ -34,6 +47,23 @@ final class SpanSummaries {
     private static final int MAX_TEXT_LENGTH = 500;
     private static final Set<String> SQL_VERBS =
             Set.of("select", "insert", "update", "delete", "merge", "call", "commit");
+    /** A shorter segment that starts with a letter, such as {@code oauth20}, may be a part of a route. */
+    private static final int MIN_TEXT_ID_LENGTH = 12;
+    /** The spans in which Go, Node.js and go-redis record a phase of a call. */
+    private static final Set<String> PHASE_NAMES = Set.of(
+            "http.getconn",
+            "http.dns",
+            "http.connect",
+            "http.tls",
+            "http.headers",
+            "http.send",
+            "http.receive",
+            "dns.lookup",
+            "tcp.connect",
+            "tls.connect",
+            "redis.dial");
+
+    private static final Pattern SIDECAR_NODE_ID = Pattern.compile("(?:sidecar|router)~[^~]*+~[^~]*\\.([\\w-]++)~.*");
     private static final Pattern URL_ORIGIN = Pattern.compile("\\w++://([^/?#]*+)");
     private static final Pattern ID =
             Pattern.compile("(?<![^/ ])(?!v\\d{1,2}(?![^/ ]))(?=[^/ ]*(?:@|\\d\\d|\\d\\p{Alpha}++\\d)|\\d)[^/ ]++");
@@ -47,12 +77,13 @@ final class SpanSummaries {
     /** Matches the namespaces of the semantic conventions, and the words of personal values. */
     private static final Pattern EXCLUDED_KEY = Pattern.compile(
             "(?i)^(?:https?|url|net|network|server|client|peer|rpc|grpc|db|messaging|otel|span|thread|process|host|k8s|cloud|code|error|exception|sampler|internal|"
-                    + "component|telemetry|mvc|istio|upstream|downstream|response|node|guid|lc|zone)(?:[._:]|$)"
+                    + "component|outcome|telemetry|mvc|istio|upstream|downstream|response|node|guid|lc|zone)(?:[._:]|$)"
                     + "|user|name|mail|phone|addr|login|account|birth|gender|city|street|zip|postal|(?:^|[._-])(?:ip|id|uid|key|pin|age)$|(?-i:Id)$");
 
     private static final Pattern ATTRIBUTE_KEY = Pattern.compile("[\\w.-]{1,64}");
     private static final Pattern ATTRIBUTE_VALUE = Pattern.compile("(?!.*\\d{3})[\\w-]{1,24}");
 
+    private final Map<String, String> normalizedServices = new HashMap<>();
     private final Map<String, String> namesByRoute = new HashMap<>();
     private final Map<String, String> namesBySpanName = new HashMap<>();
     private final Map<String, String> segmentsWithoutIds = new HashMap<>();
@@ -62,7 +93,12 @@ final class SpanSummaries {
     TraceSpan summarizeSpan(TraceSpan span) {
         Map<String, String> tags = new HashMap<>();
         Kind kind = span.isQuery() && !span.isMessaging() ? Kind.CLIENT : span.kind();
-        tags.put(OUTCOME, SpanOutcome.classifySpan(span).name());
+        SpanOutcome outcome = SpanOutcome.classifySpan(span);
+        tags.put(OUTCOME, outcome.name());
+        if (outcome == SpanOutcome.ERROR && !SpanOutcome.findStatus(span).matches("[1-4]..|OK|")) {
+            tags.put(ERROR_STATUS, StringUtils.left(SpanOutcome.findStatus(span), MAX_TEXT_LENGTH));
+        }
+        addSidecarNamespace(span, tags);
         String url = StringUtils.left(
                 span.findTag("url.full", "http.url", "url.path", "http.target", "http.path"), MAX_TEXT_LENGTH);
         Matcher origin = URL_ORIGIN.matcher(url);
@@ -71,7 +107,8 @@ final class SpanSummaries {
         if (!request.isEmpty()) {
             tags.put(REQUEST, Integer.toString(hashPath(request)));
         }
-        if (kind == Kind.CLIENT && span.isEmbeddedQuery()) {
+        addLine(span, kind, url, request, tags);
+        if (kind == Kind.CLIENT && (span.isEmbeddedQuery() || PHASE_NAMES.contains(span.name()))) {
             kind = Kind.INTERNAL;
         } else if (kind == Kind.CLIENT || kind == Kind.PRODUCER) {
             if (!List.of("", "0")
@@ -100,63 +137,158 @@ final class SpanSummaries {
                 span.id(),
                 span.parentId(),
                 kind,
-                span.service(),
+                convertCached(
+                        normalizedServices,
+                        span.service(),
+                        service -> Normalizer.normalize(service, Normalizer.Form.NFC)),
                 span.instance(),
-                findOperation(span, kind),
+                findOperation(span, kind, tags),
                 span.startUs(),
                 span.endUs(),
                 tags);
     }
 
+    private static void addSidecarNamespace(TraceSpan span, Map<String, String> tags) {
+        String namespace = span.findTag("istio.namespace");
+        if (namespace.isEmpty() && span.tags().containsKey("node_id")) {
+            Matcher nodeId = SIDECAR_NODE_ID.matcher(StringUtils.left(span.findTag("node_id"), MAX_TEXT_LENGTH));
+            namespace = nodeId.matches() ? nodeId.group(1) : "";
+        }
+        if (!namespace.isEmpty()) {
+            tags.put(SIDECAR_NAMESPACE, namespace);
+        }
+    }
+
+    /** {@code request} is the path of {@code url}, or else the RPC method. */
+    private void addLine(TraceSpan span, Kind kind, String url, String request, Map<String, String> tags) {
+        String method = span.findHttpMethod().toUpperCase(Locale.ROOT);
+        String rpcMethod = span.findRpcMethod();
+        if (rpcMethod.isEmpty()
+                && method.isEmpty()
+                && kind != Kind.INTERNAL
+                && RPC_NAME.matcher(StringUtils.left(span.name(), MAX_TEXT_LENGTH))
+                        .matches()) {
+            rpcMethod = span.name();
+        }
+        boolean isServer = kind == Kind.SERVER;
+        RequestLine line;
+        if (!rpcMethod.isEmpty() && List.of("", "grpc").contains(span.findTag("rpc.system.name", "rpc.system"))) {
+            line = new RequestLine(Protocol.GRPC, isServer, "POST", Strings.CS.prependIfMissing(rpcMethod, "/"), true);
+        } else if (!url.isEmpty() || !method.isEmpty()) {
+            String path = url.isEmpty() ? "" : removeQuery(request);
+            int literalLength = countLiteralCharacters(path);
+            line = new RequestLine(
+                    Strings.CI.startsWith(url, "https:") ? Protocol.HTTPS : Protocol.HTTP,
+                    isServer,
+                    method,
+                    path.substring(0, literalLength),
+                    !path.isEmpty() && literalLength == path.length() && url.length() < MAX_TEXT_LENGTH);
+        } else if (span.isQuery() || span.isMessaging()) {
+            line = new RequestLine(Protocol.OTHER, isServer, "", "", false);
+        } else if (!rpcMethod.isEmpty() || span.tags().containsKey("previous-rpc-attempts")) {
+            line = RequestLine.UNKNOWN;
+        } else {
+            return;
+        }
+        tags.put(LINE, line.encodeLine());
+    }
+
+    private static String removeQuery(String path) {
+        int endIndex = StringUtils.indexOfAny(path, '?', '#');
+        return endIndex < 0 ? path : path.substring(0, endIndex);
+    }
+
+    /** Returns the length of {@code path} before its first id or placeholder. */
+    private int countLiteralCharacters(String path) {
+        int startIndex = 0;
+        while (path.startsWith("/", startIndex) && startIndex + 1 < path.length()) {
+            int slashIndex = path.indexOf('/', ++startIndex);
+            int endIndex = slashIndex < 0 ? path.length() : slashIndex;
+            char first = path.charAt(startIndex);
+            if (Character.isDigit(first)
+                    || first == '{'
+                    || (endIndex - startIndex >= MIN_TEXT_ID_LENGTH && isId(path.substring(startIndex, endIndex)))) {
+                return startIndex;
+            }
+            startIndex = endIndex;
+        }
+        return path.startsWith("/") ? path.length() : 0;
+    }
+
     /** Omits the query, and each segment that looks like an id. */
     private int hashPath(String path) {
         int hash = 0;
-        int endIndex = StringUtils.indexOfAny(path, '?', '#');
-        for (String segment : StringUtils.split(endIndex < 0 ? path : path.substring(0, endIndex), '/')) {
-            boolean isId = (Character.isDigit(segment.charAt(0))
-                    || convertCached(
-                                    segmentsWithoutIds,
-                                    segment,
-                                    text -> ID.matcher(text).replaceAll(""))
-                            .isEmpty());
-            hash = 31 * hash + (isId ? 1 : segment.hashCode());
+        for (String segment : StringUtils.split(removeQuery(path), '/')) {
+            hash = 31 * hash + (isId(segment) ? 1 : segment.hashCode());
         }
         return hash;
     }
 
-    private String findOperation(TraceSpan span, Kind kind) {
+    private boolean isId(String segment) {
+        return Character.isDigit(segment.charAt(0))
+                || convertCached(
+                                segmentsWithoutIds,
+                                segment,
+                                text -> ID.matcher(text).replaceAll(""))
+                        .isEmpty();
+    }
+
+    private String findOperation(TraceSpan span, Kind kind, Map<String, String> tags) {
         String rpcMethod = span.findRpcMethod();
         if (!rpcMethod.isEmpty()) {
             return convertCached(namesByRoute, rpcMethod, MeshNames::formatName);
         }
         if (kind == Kind.PRODUCER || kind == Kind.CONSUMER) {
-            String destination = span.findTag(
-                    "messaging.destination.template",
-                    "messaging.destination.name",
-                    "messaging.destination",
-                    "kafka.topic");
-            return convertSpanName((kind == Kind.PRODUCER ? "send " : "process ") + destination);
+            String verb = kind == Kind.PRODUCER ? "send" : "process";
+            String template = span.findTag("messaging.destination.template");
+            String destination = span.findTag("messaging.destination.name", "messaging.destination", "kafka.topic");
+            String name = convertSpanName(verb + " " + StringUtils.defaultIfEmpty(template, destination));
+            if (template.isEmpty() && !destination.isEmpty()) {
+                tags.put(GENERIC_NAME, verb);
+                tags.put(STATEMENT, Integer.toString(name.hashCode()));
+            }
+            return name;
         }
-        String method = span.findTag("http.request.method", "http.method").toLowerCase(Locale.ROOT);
+        String method = span.findHttpMethod().toLowerCase(Locale.ROOT);
         if (method.isEmpty() && span.isQuery()) {
-            String operation = span.findTag("db.operation.name", "db.operation");
-            String verb = StringUtils.substringBefore(
-                            span.findTag("db.query.text", "db.statement", "sql.query")
-                                    .strip(),
-                            ' ')
-                    .toLowerCase(Locale.ROOT);
-            return convertSpanName(
-                    operation.isEmpty()
-                            ? (SQL_VERBS.contains(verb) ? verb : "query")
-                            : operation.toLowerCase(Locale.ROOT));
+            return findQueryOperation(span, tags);
         }
         String route = span.findTag("http.route", "url.template");
+        // The 'uri' of a client is a template only if its code uses one.
+        if (route.isEmpty()
+                && kind == Kind.SERVER
+                && span.hasMicrometerTags()
+                && span.findTag("uri").startsWith("/")) {
+            route = span.findTag("uri");
+        }
         if (!route.isEmpty()) {
             return convertCached(namesByRoute, method + " " + route, MeshNames::formatName);
         }
         // The name of a client's span may hold anything that it sends.
         return convertSpanName(
                 method.isEmpty() || (kind != Kind.CLIENT && !span.name().isEmpty()) ? span.name() : method);
+    }
+
+    private String findQueryOperation(TraceSpan span, Map<String, String> tags) {
+        String statement = span.findStatement();
+        String identity = StringUtils.defaultIfEmpty(
+                statement, span.findTag("db.query.summary", "db.collection.name", "db.sql.table"));
+        if (!identity.isEmpty()) {
+            tags.put(STATEMENT, Integer.toString(identity.hashCode()));
+        }
+        String operation = span.findTag("db.operation.name", "db.operation").toLowerCase(Locale.ROOT);
+        if (operation.isEmpty()) {
+            String verb = StringUtils.substringBefore(
+                            span.findTag("db.query.text", "db.statement", "sql.query")
+                                    .strip(),
+                            ' ')
+                    .toLowerCase(Locale.ROOT);
+            return SQL_VERBS.contains(verb) ? verb : "query";
+        }
+        if (!SQL_VERBS.contains(operation)) {
+            tags.put(GENERIC_NAME, "query");
+        }
+        return convertSpanName(operation);
     }
 
     private String convertSpanName(String spanName) {

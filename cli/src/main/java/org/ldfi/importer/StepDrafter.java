@@ -163,7 +163,7 @@ final class StepDrafter {
     }
 
     private static boolean isOptional(StepProfile step) {
-        return step.awaitedExcess >= 0 && !step.listToleratedResults().isEmpty();
+        return step.isAwaited() && !step.listToleratedResults().isEmpty();
     }
 
     private Map<String, Object> buildStep(StepProfile step, boolean isQuorumMember) {
@@ -174,7 +174,7 @@ final class StepDrafter {
                     "it survived a failure of " + step.name + " only in some traces, so that failure is fatal");
         }
         Map<String, String> resultMap = new TreeMap<>();
-        if (step.awaitedExcess < 0 && !isQuorumMember) {
+        if (!step.isAwaited() && !isQuorumMember) {
             keys.put("deadline_ms", ofObserved(0));
             Result.FAILURES.forEach(result -> resultMap.put(result.getLabel(), Result.OK.getLabel()));
         } else {
@@ -183,7 +183,7 @@ final class StepDrafter {
         if (!isQuorumMember) {
             keys.put(
                     "map",
-                    step.awaitedExcess < 0
+                    !step.isAwaited()
                             ? ofObserved(resultMap)
                             : ofObservedFor(resultMap, uniteResults(step.toleratedResults, step.fatalResults)));
         }

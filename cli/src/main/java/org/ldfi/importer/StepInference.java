@@ -34,7 +34,10 @@ final class StepInference {
     StepInference(EndpointProfile profile, Consumer<String> omissions) {
         this.profile = profile;
         this.omissions = omissions;
-        List<HandlerShape> shapes = List.copyOf(profile.occurrencesByShape.keySet());
+        // Of two fallbacks for one step, the more frequent one counts.
+        List<HandlerShape> shapes = profile.occurrencesByShape.keySet().stream()
+                .sorted(Comparator.comparingLong(shape -> -profile.getOccurrences(shape).count))
+                .toList();
         List<HandlerShape> normalShapes =
                 shapes.stream().filter(HandlerShape::isNormal).toList();
         normalShapes.forEach(this::addSteps);
@@ -43,9 +46,18 @@ final class StepInference {
                 .filter(shape -> !shape.isNormal() && normalShapes.isEmpty())
                 .forEach(this::addSteps);
         shapes.stream()
+                .filter(shape -> shape.outcome() != SpanOutcome.UNKNOWN)
                 .sorted(Comparator.comparing(shape -> shape.outcome() != SpanOutcome.OK))
                 .forEach(this::addErrorHandling);
         failedCallsByStep.forEach(this::limitAttempts);
+        if (shapes.stream().anyMatch(shape -> shape.outcome() == SpanOutcome.UNKNOWN)) {
+            omissions.accept(
+                    "some invocations with a failed attempt are left out, since their spans do not show how it failed, whether it was retried, or whether the handler survived");
+        }
+        if (!profile.hasSuccessStatus
+                && shapes.stream().anyMatch(shape -> shape.outcome() == SpanOutcome.OK && !shape.isNormal())) {
+            omissions.accept("its spans have no status, so one that has ended without an error counts as a success");
+        }
         if (shapes.stream()
                 .anyMatch(shape ->
                         shape.outcome().isFailure() && shape.calls().stream().allMatch(Call::hasSucceeded))) {
@@ -231,7 +243,7 @@ final class StepInference {
     List<Set<StepProfile>> listFatalSets() {
         List<Set<StepProfile>> fatalSets = fatalFailures.stream()
                 .filter(failures -> failures.entrySet().stream()
-                        .allMatch(failure -> failure.getKey().awaitedExcess < 0
+                        .allMatch(failure -> !failure.getKey().isAwaited()
                                 || failure.getKey().listToleratedResults().contains(failure.getValue())))
                 .map(Map::keySet)
                 .distinct()

@@ -38,6 +38,11 @@ final class StepProfile {
         this.name = name;
     }
 
+    /** A call whose failure has failed the handler is awaited, whatever its times. */
+    boolean isAwaited() {
+        return awaitedExcess >= 0 || !fatalResults.isEmpty();
+    }
+
     /** Returns the failures that the handler has survived, and that never failed it alone. */
     List<Result> listToleratedResults() {
         return toleratedResults.stream()

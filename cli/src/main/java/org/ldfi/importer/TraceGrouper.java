@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -48,30 +49,31 @@ final class TraceGrouper implements AutoCloseable {
         codec.encodeSpan(
                 span,
                 partitions
-                        .get(Math.floorMod(span.traceId().hashCode(), PARTITION_COUNT))
+                        .get(Math.floorMod(TraceIds.shortenId(span.traceId()).hashCode(), PARTITION_COUNT))
                         .buffer());
         if (++spanCount >= bufferSpanCount) {
             flushBuffers();
         }
     }
 
-    /** Passes the spans of each trace to {@code consumer}, in the order in which they were added. */
+    /** Passes the spans of each trace to {@code consumer}. The order of the traces depends only on their ids. */
     void forEachTrace(Consumer<List<TraceSpan>> consumer) {
-        if (file == null) {
-            groupSpans(
-                    partitions.stream()
-                            .flatMap(partition -> readSpans(partition).stream())
-                            .toList(),
-                    consumer);
-        } else {
-            partitions.forEach(partition -> groupSpans(readSpans(partition), consumer));
-        }
+        partitions.forEach(partition -> groupSpans(readSpans(partition), consumer));
     }
 
+    /** The spans with a shortened trace id join the first trace whose id ends with it. */
     private static void groupSpans(List<TraceSpan> spans, Consumer<List<TraceSpan>> consumer) {
-        new TreeMap<>(spans.stream().collect(groupingBy(TraceSpan::traceId)))
-                .values()
-                .forEach(consumer);
+        Map<String, List<TraceSpan>> spansByTraceId =
+                new TreeMap<>(spans.stream().collect(groupingBy(TraceSpan::traceId)));
+        for (Map.Entry<String, List<TraceSpan>> trace : List.copyOf(spansByTraceId.entrySet())) {
+            String shortId = TraceIds.shortenId(trace.getKey());
+            List<TraceSpan> shortenedSpans = spansByTraceId.get(shortId);
+            if (shortenedSpans != null && !shortId.equals(trace.getKey())) {
+                trace.getValue().addAll(shortenedSpans);
+                shortenedSpans.clear();
+            }
+        }
+        spansByTraceId.values().stream().filter(trace -> !trace.isEmpty()).forEach(consumer);
     }
 
     private void flushBuffers() {

@@ -3,7 +3,6 @@ package org.ldfi.importer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -30,32 +29,28 @@ final class TraceProfiler {
     private final RequestAttributes attributes = new RequestAttributes();
     private final Map<EndpointId, EndpointProfile> profilesByEndpoint = new HashMap<>();
     private final Map<String, Map<String, Instance>> instancesByService = new HashMap<>();
+    private final SpanSummaries summaries = new SpanSummaries();
+    private final SpanNames names;
     private long traceCount;
     private long spanCount;
     private long unnamedCount;
     private long omittedRequestCount;
 
-    private TraceProfiler() {}
+    private TraceProfiler(Set<String> knownEndpointNames) {
+        names = new SpanNames(knownEndpointNames);
+    }
 
     /**
      * @param sources files or directories
+     * @param knownEndpointNames those of the mesh that the traces are compared with
      * @throws InputException if one is unreadable or malformed, or none has a span with a service name
      */
-    static TraceProfile readProfile(List<Path> sources) {
-        TraceProfiler profiler = new TraceProfiler();
-        SpanSummaries summaries = new SpanSummaries();
+    static TraceProfile readProfile(List<Path> sources, Set<String> knownEndpointNames) {
+        TraceProfiler profiler = new TraceProfiler(knownEndpointNames);
         try (TraceGrouper traces = new TraceGrouper(TraceGrouper.DEFAULT_BUFFER_SPAN_COUNT)) {
-            BackgroundConsumer.<TraceSpan>transferItems(
-                    consumer -> sources.forEach(source -> readSpans(source, consumer)), span -> 1, span -> {
-                        profiler.spanCount++;
-                        if (span.hasServiceName()) {
-                            traces.addSpan(summaries.summarizeSpan(span));
-                        } else {
-                            profiler.unnamedCount++;
-                        }
-                    });
-            forEachTrace(traces, profiler::learnNames);
-            forEachTrace(traces, profiler::addTrace);
+            profiler.readSummaries(sources, traces);
+            profiler.forEachTrace(traces, profiler::learnNames);
+            profiler.forEachTrace(traces, profiler::addTrace);
         }
         if (profiler.profilesByEndpoint.isEmpty()) {
             throw new InputException(
@@ -67,6 +62,36 @@ final class TraceProfiler {
         return profiler.createProfile();
     }
 
+    /** The parts of a span are merged first, since its summary depends on all its tags. */
+    private void readSummaries(List<Path> sources, TraceGrouper traces) {
+        try (TraceGrouper parts = new TraceGrouper(TraceGrouper.DEFAULT_BUFFER_SPAN_COUNT)) {
+            BackgroundConsumer.<TraceSpan>transferItems(
+                    consumer -> sources.forEach(source -> readSpans(source, consumer)), span -> 1, span -> {
+                        if (span.tags().containsKey(TraceSpan.PART_TAG)) {
+                            parts.addSpan(span);
+                        } else {
+                            addSummary(span, traces);
+                        }
+                    });
+            BackgroundConsumer.<TraceSpan>transferItems(
+                    consumer -> parts.forEachTrace(
+                            records -> SpanParts.mergeRecords(records).forEach(consumer)),
+                    span -> 1,
+                    span -> addSummary(span, traces));
+        }
+    }
+
+    private void addSummary(TraceSpan span, TraceGrouper traces) {
+        spanCount++;
+        if (span.hasServiceName()) {
+            TraceSpan summary = summaries.summarizeSpan(span);
+            names.addSpan(summary);
+            traces.addSpan(summary);
+        } else {
+            unnamedCount++;
+        }
+    }
+
     private static void readSpans(Path source, Consumer<TraceSpan> consumer) {
         if (!TraceFiles.readSpans(source, consumer)) {
             throw new InputException(
@@ -74,9 +99,10 @@ final class TraceProfiler {
         }
     }
 
-    private static void forEachTrace(TraceGrouper traces, Consumer<List<Handler>> consumer) {
+    private void forEachTrace(TraceGrouper traces, Consumer<List<Handler>> consumer) {
         BackgroundConsumer.transferItems(
-                queue -> traces.forEachTrace(spans -> queue.accept(CallTree.findHandlers(spans))),
+                queue -> traces.forEachTrace(
+                        spans -> queue.accept(CallTree.findHandlers(SpanParts.mergeRecords(names.renameSpans(spans))))),
                 handlers -> 1
                         + handlers.stream()
                                 .mapToInt(handler -> 1 + handler.attempts().size())
@@ -85,25 +111,36 @@ final class TraceProfiler {
     }
 
     private void learnNames(List<Handler> handlers) {
-        handlers.forEach(resolver::addHandler);
+        for (Handler handler : handlers) {
+            resolver.addHandler(handler);
+            if (HandlerAnalysis.getOutcome(handler.span()) == SpanOutcome.OK) {
+                getProfile(resolver.getEndpoint(handler.span())).hasSuccessStatus = true;
+            }
+        }
         attributes.addTrace(handlers);
     }
 
     private void addTrace(List<Handler> handlers) {
         traceCount++;
         Map<String, String> request = attributes.selectAttributes(handlers);
-        Set<TraceSpan> calledSpans = Collections.newSetFromMap(new IdentityHashMap<>());
+        IdentityHashMap<TraceSpan, Attempt> attemptsByCallee = new IdentityHashMap<>();
         for (Handler handler : handlers) {
             TraceSpan span = handler.span();
             EndpointProfile profile = getProfile(resolver.getEndpoint(span));
             List<EndpointId> callees = new ArrayList<>();
             for (Attempt attempt : handler.attempts()) {
                 callees.add(addAttempt(span, attempt, request));
-                calledSpans.addAll(attempt.callees());
+                attempt.callees().forEach(callee -> attemptsByCallee.put(callee, attempt));
             }
-            addShape(profile, new HandlerAnalysis(handler, callees, profile).createShape(), request);
+            Attempt servedAttempt = attemptsByCallee.get(span);
+            addShape(
+                    profile,
+                    new HandlerAnalysis(
+                                    handler, servedAttempt == null ? null : servedAttempt.client(), callees, profile)
+                            .createShape(),
+                    request);
             addInstance(span);
-            if (!calledSpans.contains(span)) {
+            if (servedAttempt == null) {
                 profile.rootCount += handler.isRoot() ? 1 : 0;
                 profile.orphanCount += handler.isRoot() ? 0 : 1;
                 if (profile.requestCounts.size() < MAX_REQUEST_COUNT || profile.requestCounts.containsKey(request)) {
@@ -131,8 +168,9 @@ final class TraceProfiler {
             calls.forEach(call -> getProfile(call.callee()).isCalled = true);
             addShape(profile, new HandlerShape(SpanOutcome.OK, calls), request);
         } else if (attempt.callees().isEmpty()
+                && span.hasEnd()
                 && !HandlerAnalysis.getOutcome(span).isFailure()) {
-            profile.callTimesUs.accept(span.endUs() - span.startUs());
+            profile.callTimesUs.accept(span.getDurationUs());
         }
         return callee;
     }
@@ -152,7 +190,7 @@ final class TraceProfiler {
     }
 
     private void addInstance(TraceSpan span) {
-        if (!span.instance().isEmpty()) {
+        if (!span.instance().isEmpty() && span.startUs() > 0) {
             Map<String, Instance> instancesByName =
                     instancesByService.computeIfAbsent(resolver.getServiceName(span), key -> new TreeMap<>());
             if (instancesByName.size() < MeshLimits.MAX_REPLICAS || instancesByName.containsKey(span.instance())) {
@@ -189,7 +227,7 @@ final class TraceProfiler {
         Map<String, List<String>> replicaZones = new TreeMap<>();
         instancesByService.forEach(
                 (service, instances) -> replicaZones.put(service, listConcurrentZones(instances.values())));
-        return new TraceProfile(endpoints, replicaZones, traceCount, spanCount, omissions);
+        return new TraceProfile(endpoints, replicaZones, names.listSidecarServices(), traceCount, spanCount, omissions);
     }
 
     /** An instance that replaces another, as in a rollout, is no further replica. */

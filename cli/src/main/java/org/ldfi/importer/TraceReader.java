@@ -9,6 +9,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.Strings;
 import org.ldfi.importer.TraceSpan.Kind;
@@ -21,8 +23,12 @@ import zipkin2.codec.SpanBytesDecoder;
 /** Decodes one JSON object of a trace file of Jaeger or Zipkin. */
 final class TraceReader {
     private static final int MAX_MESSAGE_LENGTH = 200;
+    private static final int MAX_EXCEPTION_LENGTH = 500;
     private static final String[] INSTANCE_KEYS = {"service.instance.id", "k8s.pod.name", "host.name", "hostname", "ip"
     };
+
+    /** OpenTelemetry's exporters write an event as a Zipkin annotation, with its attributes in JSON. */
+    private static final Pattern ANNOTATED_ATTRIBUTE = Pattern.compile("\"(exception\\.\\w++)\" ?: ?\"([^\"]*+)");
 
     private TraceReader() {}
 
@@ -62,6 +68,18 @@ final class TraceReader {
         }
     }
 
+    /** Copies the exception of an event or log entry with {@code attributes}, if it has one. */
+    static void copyException(Map<String, String> attributes, Map<String, String> tags) {
+        String exception = TraceSpan.findValue(attributes, "exception.type", "error.kind") + " "
+                + TraceSpan.findValue(attributes, "exception.message", "error.object", "error");
+        if (exception.isBlank() && "error".equals(attributes.get("event"))) {
+            exception = TraceSpan.findValue(attributes, "message");
+        }
+        if (!exception.isBlank()) {
+            tags.put(TraceSpan.EXCEPTION_TAG, StringUtils.left(exception, MAX_EXCEPTION_LENGTH));
+        }
+    }
+
     static List<TraceSpan> readJaeger(JsonNode trace, String location) {
         IdentityHashMap<JsonNode, Map<String, String>> tagsByProcess = new IdentityHashMap<>();
         List<TraceSpan> spans = new ArrayList<>();
@@ -74,20 +92,24 @@ final class TraceReader {
             JsonNode process = span.path("process").isObject()
                     ? span.path("process")
                     : trace.path("processes").path(processId);
-            Map<String, String> tags = convertJaegerTags(span);
-            Map<String, String> processTags = tagsByProcess.computeIfAbsent(process, TraceReader::convertJaegerTags);
+            Map<String, String> tags = convertJaegerTags(span.path("tags"));
+            span.path("logs").forEach(log -> copyException(convertJaegerTags(log.path("fields")), tags));
+            Map<String, String> processTags =
+                    tagsByProcess.computeIfAbsent(process, key -> convertJaegerTags(key.path("tags")));
             copyZone(processTags, tags);
             long startUs = span.path("startTime").asLong(0);
             spans.add(new TraceSpan(
-                    span.path("traceID").asString(""),
-                    span.path("spanID").asString(""),
-                    findJaegerParentId(span),
+                    TraceIds.normalizeId(span.path("traceID").asString("")),
+                    TraceIds.normalizeId(span.path("spanID").asString("")),
+                    TraceIds.normalizeId(findJaegerParentId(span)),
                     Kind.fromName(TraceSpan.findValue(tags, "span.kind")),
                     process.path("serviceName").asString(""),
                     findInstance(processTags),
                     span.path("operationName").asString(""),
                     startUs,
-                    startUs + span.path("duration").asLong(0),
+                    span.hasNonNull("duration")
+                            ? startUs + span.path("duration").asLong(0)
+                            : 0,
                     tags));
         }
         return spans;
@@ -105,14 +127,13 @@ final class TraceReader {
                 .orElse("");
     }
 
-    private static Map<String, String> convertJaegerTags(JsonNode owner) {
+    private static Map<String, String> convertJaegerTags(JsonNode keyValues) {
         Map<String, String> tags = new HashMap<>();
-        owner.path("tags")
-                .forEach(tag -> tags.put(
-                        tag.path("key").asString(""),
-                        tag.path("value").isFloatingPointNumber()
-                                ? formatNumber(tag.path("value").asDouble(0))
-                                : tag.path("value").asString("")));
+        keyValues.forEach(tag -> tags.put(
+                tag.path("key").asString(""),
+                tag.path("value").isFloatingPointNumber()
+                        ? formatNumber(tag.path("value").asDouble(0))
+                        : tag.path("value").asString("")));
         return tags;
     }
 
@@ -135,18 +156,26 @@ final class TraceReader {
         if (span.remoteServiceName() != null) {
             tags.put("peer.service", span.remoteServiceName());
         }
+        tags.put(TraceSpan.PART_TAG, "");
+        span.annotations()
+                .forEach(annotation -> copyException(
+                        ANNOTATED_ATTRIBUTE
+                                .matcher(annotation.value())
+                                .results()
+                                .collect(Collectors.toMap(
+                                        match -> match.group(1), match -> match.group(2), (first, last) -> last)),
+                        tags));
         Endpoint endpoint = span.localEndpoint();
         return new TraceSpan(
-                // Services that shorten a trace id keep its last 64 bits.
-                StringUtils.right(span.traceId(), 16),
-                span.id(),
-                Objects.toString(span.parentId(), ""),
+                TraceIds.normalizeId(span.traceId()),
+                TraceIds.normalizeId(span.id()),
+                TraceIds.normalizeId(Objects.toString(span.parentId(), "")),
                 Kind.fromName(String.valueOf(span.kind())),
                 Objects.toString(span.localServiceName(), ""),
                 endpoint == null ? "" : Objects.toString(endpoint.ipv4(), ""),
                 Objects.toString(span.name(), ""),
                 span.timestampAsLong(),
-                span.timestampAsLong() + span.durationAsLong(),
+                span.durationAsLong() == 0 ? 0 : span.timestampAsLong() + span.durationAsLong(),
                 tags);
     }
 

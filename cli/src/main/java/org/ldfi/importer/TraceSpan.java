@@ -8,6 +8,8 @@ import java.util.Set;
  * A span of any trace format. Absent text is empty.
  *
  * @param id unique within the trace, except that in Zipkin a call's client and server may share one
+ * @param startUs 0 if it is unknown
+ * @param endUs 0 if it is unknown
  * @param instance the process or host that recorded the span
  * @param tags the attributes; the callee that a client names is under {@code peer.service}
  */
@@ -27,6 +29,12 @@ record TraceSpan(
 
     /** The zone of the instance, which the readers copy from the resource. */
     static final String ZONE_TAG = "cloud.availability_zone";
+
+    /** The type and message of the span's last exception, which the readers copy from its events. */
+    static final String EXCEPTION_TAG = "exception.event";
+
+    /** Marks a record of Zipkin, which may be only a part of its span. */
+    static final String PART_TAG = "span.part";
 
     /** The tags of a call to a database, which many libraries set without the span's kind or the database's type. */
     private static final String[] DATABASE_KEYS = {
@@ -76,6 +84,34 @@ record TraceSpan(
         return new TraceSpan(traceId, id, newParentId, kind, service, instance, name, startUs, endUs, tags);
     }
 
+    TraceSpan withNames(String newService, String newName) {
+        return new TraceSpan(traceId, id, parentId, kind, newService, instance, newName, startUs, endUs, tags);
+    }
+
+    boolean hasEnd() {
+        return startUs > 0 && endUs >= startUs;
+    }
+
+    /** Returns 0 if the start or the end is unknown. */
+    long getDurationUs() {
+        return hasEnd() ? endUs - startUs : 0;
+    }
+
+    /** Spring Boot's Micrometer has tags without a namespace, among which {@code outcome} is always present. */
+    boolean hasMicrometerTags() {
+        return tags.containsKey("outcome");
+    }
+
+    String findHttpMethod() {
+        String method = findTag("http.request.method", "http.method");
+        return method.isEmpty() && hasMicrometerTags() ? findTag("method") : method;
+    }
+
+    /** Returns the text of the query, or the empty string. */
+    String findStatement() {
+        return findTag("db.query.text", "db.statement", "sql.query", "jdbc.query", "jdbc.query[0]");
+    }
+
     String findTag(String... keys) {
         return findValue(tags, keys);
     }
@@ -107,7 +143,8 @@ record TraceSpan(
 
     /** Returns the callee as the client names it, which may be a URL with credentials, or the empty string. */
     String findPeerTag() {
-        return findTag("service.peer.name", "peer.service", "server.address", "net.peer.name", "peer.hostname");
+        return findTag(
+                "service.peer.name", "peer.service", "server.address", "net.peer.name", "peer.hostname", "client.name");
     }
 
     boolean isMessaging() {

@@ -2,12 +2,15 @@ package org.ldfi.importer;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.importer.TraceSpan.Kind;
 
@@ -21,6 +24,9 @@ final class TraceTree {
     private final Map<String, TraceSpan> spansById = new HashMap<>();
 
     private final Map<SpanKey, TraceSpan> spansByKey = new HashMap<>();
+    /** The servers that share an id and a service, as after a proxy's retry, by their start. */
+    private final Map<SpanKey, NavigableMap<Long, TraceSpan>> repeatedServersByKey = new HashMap<>();
+
     private final IdentityHashMap<TraceSpan, List<TraceSpan>> childrenByParent = new IdentityHashMap<>();
     private final List<TraceSpan> roots = new ArrayList<>();
 
@@ -28,7 +34,13 @@ final class TraceTree {
         this.spans = spans;
         for (TraceSpan span : spans) {
             spansById.merge(span.id(), span, TraceTree::preferServer);
-            spansByKey.merge(new SpanKey(span.id(), span.service()), span, TraceTree::preferServer);
+            SpanKey key = new SpanKey(span.id(), span.service());
+            TraceSpan first = spansByKey.merge(key, span, TraceTree::preferServer);
+            if (span.kind() == Kind.SERVER && first.startUs() != span.startUs()) {
+                repeatedServersByKey
+                        .computeIfAbsent(key, newKey -> new TreeMap<>())
+                        .put(span.startUs(), span);
+            }
             if (span.kind() == Kind.CLIENT) {
                 clientsById.put(span.id(), span);
             }
@@ -56,9 +68,16 @@ final class TraceTree {
         if (span.kind() == Kind.SERVER && clientsById.containsKey(span.id())) {
             return clientsById.get(span.id());
         }
-        return span.parentId().isEmpty()
-                ? null
-                : spansByKey.getOrDefault(new SpanKey(span.parentId(), span.service()), spansById.get(span.parentId()));
+        if (span.parentId().isEmpty()) {
+            return null;
+        }
+        SpanKey key = new SpanKey(span.parentId(), span.service());
+        Map.Entry<Long, TraceSpan> laterServer = repeatedServersByKey
+                .getOrDefault(key, Collections.emptyNavigableMap())
+                .floorEntry(span.startUs());
+        return laterServer != null
+                ? laterServer.getValue()
+                : spansByKey.getOrDefault(key, spansById.get(span.parentId()));
     }
 
     List<TraceSpan> getChildren(TraceSpan span) {

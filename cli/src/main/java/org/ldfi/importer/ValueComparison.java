@@ -1,22 +1,35 @@
 package org.ldfi.importer;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.TreeSet;
 import org.ldfi.mesh.Action;
-import org.ldfi.mesh.Mesh;
-import org.ldfi.mesh.Result;
-import org.ldfi.mesh.Step;
+import tools.jackson.databind.JsonNode;
 
-/** Compares the values of a mesh with those that a new import would take from the configuration, or from traced timeouts. */
+/** Compares each value of a mesh with the one that a new import would take from the configuration or the traces. It skips those that it would assume. */
 final class ValueComparison {
-    /** A traced timeout includes the scheduling delay of its caller. */
-    private static final double MAX_TIMEOUT_RATIO = 1.25;
+    /** The keys that hold steps or name them, and those that {@link EndpointReplay} compares. */
+    private static final Set<String> STRUCTURE_KEYS = Set.of(
+            "endpoints", "call", "name", "parallel", "fallback", "fallback_on", "map", "when", "rules", "min_success");
+    /** A traced delay is a mean of random ones. */
+    private static final int MAX_DELAY_RATIO = 2;
 
-    private static final long TIMEOUT_TOLERANCE_MS = 5;
+    private static final long DELAY_TOLERANCE_MS = 25;
+    /** The highest probability that a sample of traces misses replicas by chance, at which they count as gone. */
+    private static final double MAX_MISS_PROBABILITY = 0.05;
+
+    /**
+     * A service or step.
+     *
+     * @param values its keys in the mesh, without those that have their default
+     * @param newValues the same in the new import
+     * @param sources the keys of the new import with their comments
+     */
+    record Subject(String name, JsonNode values, JsonNode newValues, Map<String, Object> sources) {}
 
     private final boolean hasConfiguration;
     private final MeshComments comments;
@@ -28,51 +41,131 @@ final class ValueComparison {
         this.differences = differences;
     }
 
-    void compareService(Mesh mesh, Mesh.Service service, Map<String, Object> draftedService) {
-        List<String> zones = IntStream.range(0, service.replicas())
-                .mapToObj(index -> mesh.getDestination(service, index).zone())
-                .filter(Objects::nonNull)
-                .toList();
-        compareValue(service.name(), draftedService, "replicas", service.replicas());
-        compareValue(service.name(), draftedService, "zones", zones);
-    }
-
-    void compareCall(String subject, Step step, Action.Call call, Map<String, Object> draftedStep) {
-        compareValue(subject, draftedStep, "attempts", call.attempts());
-        compareValue(subject, draftedStep, "timeout_ms", call.timeoutMs());
-        compareValue(subject, draftedStep, "deadline_ms", step.deadlineMs());
-        compareValue(subject, draftedStep, "backoff_ms", call.backoffMs());
-        compareValue(subject, draftedStep, "hedge_delay_ms", call.hedgeDelayMs());
-        compareValue(subject, draftedStep, "failover", call.failover());
-        compareValue(
-                subject,
-                draftedStep,
-                "retry_on",
-                call.retryOn().stream().map(Result::getLabel).sorted().toList());
-        for (CallLimit limit : CallLimit.values()) {
-            compareValue(subject, draftedStep, limit.stepKey, limit.findCount(call));
+    /** {@code zones} and {@code newZones} are those of each replica. */
+    void compareService(Subject service, List<String> zones, List<String> newZones, long invocationCount) {
+        compareConfiguredValues(service, zones.equals(newZones) ? Set.of("zones") : Set.of());
+        int count = service.values().path("replicas").asInt(1);
+        int newCount = service.newValues().path("replicas").asInt(1);
+        if (isTraced(service, "replicas")
+                && (newCount > count
+                        || count * Math.pow((double) newCount / count, (double) invocationCount)
+                                < MAX_MISS_PROBABILITY)) {
+            addTracedDifference(service, "replicas");
         }
-        if (draftedStep.get("timeout_ms") instanceof SourcedValue sourced
-                && sourced.value() instanceof Long tracedMs
-                && sourced.equals(SourcedValue.ofObserved(tracedMs))
-                && Math.max(tracedMs, call.timeoutMs())
-                        > MAX_TIMEOUT_RATIO * Math.min(tracedMs, call.timeoutMs()) + TIMEOUT_TOLERANCE_MS
-                && !comments.getComment(subject, "timeout_ms").equals(SourcedValue.OVERRIDE)) {
-            differences.add(subject + ": 'timeout_ms' is " + call.timeoutMs() + " in the mesh, and " + tracedMs
-                    + " in the traces");
+        if (isTraced(service, "zones")
+                && count == newCount
+                && !zones.stream().sorted().toList().equals(newZones)) {
+            addTracedDifference(service, "zones");
         }
     }
 
-    private void compareValue(String subject, Map<String, Object> draftedKeys, String key, @Nullable Object meshValue) {
-        String comment = comments.getComment(subject, key);
-        String prefix = subject + ": '" + key + "' is " + Objects.toString(meshValue, "absent") + " in the mesh, and ";
-        if (draftedKeys.get(key) instanceof SourcedValue sourced && sourced.isConfigured()) {
-            Object value = sourced.value() instanceof Map<?, ?> limit ? CallLimit.getCount(limit) : sourced.value();
-            if (!value.toString().equals(String.valueOf(meshValue)) && !comment.equals(SourcedValue.OVERRIDE)) {
-                differences.add(prefix + value + " as " + sourced.source());
+    /** {@code hasUntracedRetries} is true if the mesh combines configured retries with traced ones that these traces lack. */
+    void compareCall(Subject step, boolean hasUntracedRetries, LongSummaryStatistics successTimesUs) {
+        Set<String> skippedKeys = new HashSet<>();
+        if (hasUntracedRetries) {
+            skippedKeys.addAll(StepValues.RETRY_KEYS);
+            skippedKeys.addAll(List.of("attempts", "deadline_ms"));
+        }
+        compareConfiguredValues(step, skippedKeys);
+        long timeoutMs = step.values().path("timeout_ms").asLong(Action.Call.DEFAULT_TIMEOUT_MS);
+        if (isTraced(step, "timeout_ms")
+                && StepValues.differsAsTimeout(timeoutMs, StepValues.getNumber(step.sources(), "timeout_ms"))) {
+            addTracedDifference(step, "timeout_ms");
+        }
+        long successMs = StepDrafter.computeMeanMs(successTimesUs);
+        if (successMs > timeoutMs
+                && StepValues.differsAsTimeout(timeoutMs, successMs)
+                && !StepValues.isConfigured(step.sources(), "timeout_ms")
+                && isFromTraces(step, "timeout_ms")) {
+            differences.add(
+                    formatPrefix(step, "timeout_ms") + "the traced successes take " + successMs + " ms on average");
+        }
+        if (isTraced(step, "failover") && !step.values().path("failover").asBoolean(true)) {
+            addTracedDifference(step, "failover");
+        }
+        for (String key : List.of("backoff_ms", "hedge_delay_ms")) {
+            long delayMs = step.values().path(key).asLong(0);
+            long newDelayMs = StepValues.getNumber(step.sources(), key);
+            if (isTraced(step, key)
+                    && step.values().path("attempts").asInt(1) > 1
+                    && (Math.max(delayMs, newDelayMs)
+                                    > MAX_DELAY_RATIO * Math.min(delayMs, newDelayMs) + DELAY_TOLERANCE_MS
+                            || step.values().has("hedge_delay_ms")
+                                    != step.newValues().has("hedge_delay_ms"))) {
+                addTracedDifference(step, key);
             }
-        } else if (hasConfiguration && !draftedKeys.isEmpty() && comment.startsWith(SourcedValue.CONFIGURED_PREFIX)) {
-            differences.add(prefix + "no longer " + comment);
         }
+        compareAwaiting(step);
+    }
+
+    /** Only an import shows that the traces had the call awaited or not. It gives no {@code map} to a member of a quorum, which may be either. */
+    private void compareAwaiting(Subject step) {
+        boolean isAwaited = step.values().path("deadline_ms").asLong(1) > 0;
+        if (isAwaited != (step.newValues().path("deadline_ms").asLong(1) > 0)
+                && !List.of("", SourcedValue.OVERRIDE).contains(comments.getComment(step.name(), "map"))
+                && isFromTraces(step, "deadline_ms")
+                && step.sources().containsKey("map")) {
+            differences.add(step.name()
+                    + (isAwaited
+                            ? ": the handler awaits it in the mesh, and not in the traces"
+                            : ": the handler awaits it in the traces, and not in the mesh"));
+        }
+    }
+
+    private void compareConfiguredValues(Subject subject, Set<String> skippedKeys) {
+        Set<String> keys = new TreeSet<>(subject.sources().keySet());
+        keys.addAll(comments.listKeys(subject.name()));
+        keys.removeAll(STRUCTURE_KEYS);
+        keys.removeAll(skippedKeys);
+        for (String key : keys) {
+            String comment = comments.getComment(subject.name(), key);
+            SourcedValue newValue = StepValues.findValue(subject.sources(), key)
+                    .filter(SourcedValue::isConfigured)
+                    .orElse(null);
+            if (newValue != null) {
+                if (!formatValue(subject.values(), key).equals(formatValue(subject.newValues(), key))
+                        && !comment.equals(SourcedValue.OVERRIDE)) {
+                    differences.add(
+                            formatPrefix(subject, key) + formatNewValue(subject, key) + " as " + newValue.source());
+                }
+            } else if (hasConfiguration && SourcedValue.isConfigured(comment)) {
+                differences.add(formatPrefix(subject, key) + "no longer " + comment);
+            }
+        }
+    }
+
+    private boolean isTraced(Subject subject, String key) {
+        return StepValues.isObserved(subject.sources(), key) && isFromTraces(subject, key);
+    }
+
+    private boolean isFromTraces(Subject subject, String key) {
+        String comment = comments.getComment(subject.name(), key);
+        return !comment.equals(SourcedValue.OVERRIDE)
+                && (key.equals("timeout_ms") || !SourcedValue.isConfigured(comment));
+    }
+
+    private void addTracedDifference(Subject subject, String key) {
+        differences.add(formatPrefix(subject, key) + formatNewValue(subject, key) + " in the traces");
+    }
+
+    private static String formatPrefix(Subject subject, String key) {
+        return subject.name() + ": '" + key + "' is " + formatValue(subject.values(), key) + " in the mesh, and ";
+    }
+
+    private static String formatNewValue(Subject subject, String key) {
+        return subject.newValues().has(key)
+                ? formatValue(subject.newValues(), key)
+                : MeshText.formatInline(subject.sources().getOrDefault(key, "absent"));
+    }
+
+    /** The name of a limit's counter does not matter. */
+    private static String formatValue(JsonNode values, String key) {
+        JsonNode value = values.path(key);
+        for (CallLimit limit : CallLimit.values()) {
+            value = key.equals(limit.stepKey) ? value.path(limit.countKey) : value;
+        }
+        return value.isMissingNode()
+                ? "the default"
+                : value.toString().replace("\"", "").replace(",", ", ");
     }
 }

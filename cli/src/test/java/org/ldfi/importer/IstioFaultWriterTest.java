@@ -2,8 +2,6 @@ package org.ldfi.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.cli.CommandResult.runLdfi;
-import static org.ldfi.importer.ConfigFiles.findText;
-import static org.ldfi.importer.ConfigFiles.listItems;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.meshfile.MeshFile;
-import org.ldfi.meshfile.YamlNode;
 import org.ldfi.meshfile.YamlTreeBuilder;
 import org.ldfi.model.FaultSet;
 
@@ -62,14 +59,16 @@ class IstioFaultWriterTest {
                 FaultSet.parse(List.of("status:shop.GET-buy@1/bank.POST-pay@2#429")),
                 FaultTopology.ofServices(Map.of()));
 
-        List<YamlNode> routes = listItems(YamlTreeBuilder.parse(text, "output"), "spec", "http");
-        Pattern pattern =
-                Pattern.compile(findText(listItems(routes.get(0), "match").get(0), "headers", "baggage", "regex")
-                        .orElseThrow());
+        List<ConfigNode> routes = new ConfigNode(YamlTreeBuilder.parse(text, "output")).listItems("spec", "http");
+        Pattern pattern = Pattern.compile(routes.get(0)
+                .listItems("match")
+                .get(0)
+                .findText("headers", "baggage", "regex")
+                .orElseThrow());
         assertThat(describeFaultRoutes(text)).isEqualTo("bank shop - 429 100.0");
         assertThat(List.of("ldfi-finding=f1", "a=b, ldfi-finding=f1,c=d")).allMatch(pattern.asMatchPredicate());
         assertThat(List.of("a=b", "ldfi-finding=f12")).noneMatch(pattern.asMatchPredicate());
-        assertThat(routes.get(1).asMapping()).containsOnlyKeys("route");
+        assertThat(routes.get(1).getYaml().asMapping()).containsOnlyKeys("route");
     }
 
     @Test
@@ -92,15 +91,16 @@ class IstioFaultWriterTest {
     /** Returns the host, caller, delay, status and percentage of each route with a fault. */
     private static String describeFaultRoutes(String text) {
         return YamlTreeBuilder.parseAll(text, "output").stream()
-                .flatMap(resource -> listItems(resource, "spec", "http").stream())
-                .filter(route -> route.findValue("fault") != null)
+                .map(ConfigNode::new)
+                .flatMap(resource -> resource.listItems("spec", "http").stream())
+                .filter(route -> route.hasNode("fault"))
                 .map(route -> Stream.of(
-                                findText(listItems(route, "route").get(0), "destination", "host"),
-                                findText(listItems(route, "match").get(0), "sourceLabels", "app"),
-                                findText(route, "fault", "delay", "fixedDelay"),
-                                findText(route, "fault", "abort", "httpStatus"),
-                                findText(route, "fault", "abort", "percentage", "value")
-                                        .or(() -> findText(route, "fault", "delay", "percentage", "value")))
+                                route.listItems("route").get(0).findText("destination", "host"),
+                                route.listItems("match").get(0).findText("sourceLabels", "app"),
+                                route.findText("fault", "delay", "fixedDelay"),
+                                route.findText("fault", "abort", "httpStatus"),
+                                route.findText("fault", "abort", "percentage", "value")
+                                        .or(() -> route.findText("fault", "delay", "percentage", "value")))
                         .map(value -> value.orElse("-"))
                         .collect(Collectors.joining(" ")))
                 .collect(Collectors.joining("; "));

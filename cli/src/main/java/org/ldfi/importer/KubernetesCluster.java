@@ -1,0 +1,232 @@
+package org.ldfi.importer;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.Strings;
+
+/** Relates the traced services to the workloads, Services and Namespaces of Kubernetes. */
+final class KubernetesCluster {
+    static final List<String> NAME_LABELS = List.of("service.istio.io/canonical-name", "app.kubernetes.io/name", "app");
+
+    private static final String INJECTION_KEY = "sidecar.istio.io/inject";
+    private static final Pattern OPAQUE_PROTOCOL =
+            Pattern.compile("(?i)(?:tcp|tls|https|udp|mongo|mysql|redis)(?:-.*)?");
+
+    private final Set<String> serviceNames;
+    private final List<Workload> workloads;
+    private final Map<String, List<Workload>> namedWorkloadsByService = new HashMap<>();
+    private final Map<String, List<Workload>> selectedWorkloadsByService = new HashMap<>();
+    /** The Service resources, by the traced service that they lead to. */
+    private final Map<String, List<ConfigNode>> resourcesByService = new HashMap<>();
+
+    private final Map<String, String> servicesByHost = new HashMap<>();
+    private final Map<String, List<ConfigNode>> namespacesByName;
+
+    KubernetesCluster(List<ConfigNode> resources, Set<String> serviceNames, Collection<String> omissions) {
+        this.serviceNames = serviceNames;
+        workloads = Workload.listWorkloads(resources);
+        workloads.forEach(workload -> findService(workload)
+                .ifPresent(service -> namedWorkloadsByService
+                        .computeIfAbsent(service, key -> new ArrayList<>())
+                        .add(workload)));
+        namespacesByName = groupByName(resources, "Namespace");
+        groupByName(resources, "Service")
+                .forEach((name, documents) -> addService(MeshNames.formatName(name), documents, omissions));
+        workloads.stream()
+                .filter(workload -> findService(workload).isEmpty()
+                        && selectedWorkloadsByService.values().stream()
+                                .noneMatch(selected -> selected.contains(workload)))
+                .forEach(workload -> omissions.add(workload.getOrigin().formatLocation()
+                        + ": no name or label of this workload is that of a traced service"));
+    }
+
+    private static Map<String, List<ConfigNode>> groupByName(List<ConfigNode> resources, String kind) {
+        return resources.stream()
+                .filter(resource -> resource.hasKind(kind))
+                .collect(Collectors.groupingBy(resource -> resource.getText("metadata", "name")));
+    }
+
+    private Optional<String> findService(Workload workload) {
+        return workload.listServiceNames().filter(serviceNames::contains).findFirst();
+    }
+
+    /** A Service with another name than a traced service leads to that of its pods. */
+    private void addService(String name, List<ConfigNode> documents, Collection<String> omissions) {
+        List<Workload> selected = workloads.stream()
+                .filter(workload -> isSelected(workload, documents))
+                .toList();
+        List<String> services = serviceNames.contains(name)
+                ? List.of(name)
+                : selected.stream()
+                        .flatMap(workload -> findService(workload).stream())
+                        .distinct()
+                        .toList();
+        if (services.size() != 1) {
+            return;
+        }
+        servicesByHost.put(name, services.get(0));
+        resourcesByService
+                .computeIfAbsent(services.get(0), key -> new ArrayList<>())
+                .addAll(documents);
+        if (serviceNames.contains(name) && !selected.isEmpty()) {
+            selectedWorkloadsByService.put(name, selected);
+        }
+        documents.stream()
+                .flatMap(document -> document.findNode("spec").stream())
+                .forEach(spec -> {
+                    spec.ignoreKeys(
+                            "selector", "ports", "type", "clusterIP", "clusterIPs", "ipFamilies", "ipFamilyPolicy");
+                    spec.reportUnreadKeys("Service", omissions);
+                });
+    }
+
+    private static boolean isSelected(Workload workload, List<ConfigNode> serviceDocuments) {
+        return Match.ofCases(serviceDocuments.stream()
+                        .filter(document -> workload.mayBeInNamespace(Workload.getNamespace(document)))
+                        .map(document -> document.readLabels("spec", "selector"))
+                        .filter(selector -> !selector.isEmpty())
+                        .map(selector -> Match.of(workload.hasLabels(selector))))
+                == Match.YES;
+    }
+
+    List<Workload> getWorkloads() {
+        return workloads;
+    }
+
+    /** Returns whether the selector of a Service decides {@link #listServingWorkloads}. */
+    boolean hasSelector(String service) {
+        return selectedWorkloadsByService.containsKey(service);
+    }
+
+    List<Workload> listServingWorkloads(String service) {
+        return selectedWorkloadsByService.getOrDefault(
+                service, namedWorkloadsByService.getOrDefault(service, List.of()));
+    }
+
+    /** A worker that no Service selects may make calls too. */
+    private List<Workload> listCallingWorkloads(String service) {
+        return Stream.concat(
+                        namedWorkloadsByService.getOrDefault(service, List.of()).stream(),
+                        listServingWorkloads(service).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the traced service at {@code host}, or else the name that it would have. */
+    String resolveHost(String host) {
+        String name = MeshNames.formatHostName(host);
+        return servicesByHost.getOrDefault(name, name);
+    }
+
+    /** Returns the Services and workloads of {@code service}. */
+    Stream<ConfigNode> listResources(String service) {
+        return Stream.concat(
+                listServingWorkloads(service).stream().map(Workload::getOrigin),
+                resourcesByService.getOrDefault(service, List.of()).stream());
+    }
+
+    /** A proxy sends each attempt of a call to a headless Service to the address that the caller has chosen. */
+    boolean isHeadless(String service) {
+        List<ConfigNode> resources = resourcesByService.getOrDefault(service, List.of());
+        return !resources.isEmpty()
+                && resources.stream()
+                        .allMatch(resource ->
+                                resource.getText("spec", "clusterIP").equals("None"));
+    }
+
+    /** Returns whether Istio parses HTTP on a port of {@code service}. It detects the protocol of a port that declares none. */
+    boolean hasHttpPort(String service) {
+        List<String> protocols = resourcesByService.getOrDefault(service, List.of()).stream()
+                .flatMap(resource -> resource.listItems("spec", "ports").stream())
+                .map(port -> port.findText("appProtocol").orElse(port.getText("name")))
+                .toList();
+        return protocols.isEmpty() || !protocols.stream().allMatch(OPAQUE_PROTOCOL.asMatchPredicate());
+    }
+
+    Match matchNamespace(String service, String namespace) {
+        return Match.ofCases(listCallingWorkloads(service).stream()
+                .map(workload -> workload.namespace().isEmpty()
+                        ? Match.MAYBE
+                        : Match.of(workload.namespace().equals(namespace))));
+    }
+
+    /** Without its pods' labels, a service is only known to have its own name, and not that of another. */
+    Match matchLabels(String service, Map<String, String> labels) {
+        List<Workload> labelled = listCallingWorkloads(service).stream()
+                .filter(workload -> !workload.podLabels().isEmpty())
+                .toList();
+        if (!labelled.isEmpty()) {
+            return Match.ofCases(labelled.stream().map(workload -> Match.of(workload.hasLabels(labels))));
+        }
+        Match result = Match.YES;
+        for (Map.Entry<String, String> label : labels.entrySet()) {
+            String name = MeshNames.formatName(label.getValue());
+            result = Match.ofAll(
+                    result,
+                    NAME_LABELS.contains(label.getKey()) && serviceNames.contains(name)
+                            ? Match.of(name.equals(service))
+                            : Match.MAYBE);
+        }
+        return result;
+    }
+
+    /** Returns whether the calls of {@code service} pass an Istio sidecar, unless no resource shows that. */
+    Optional<Match> findSidecar(String service) {
+        List<Optional<Match>> cases =
+                listCallingWorkloads(service).stream().map(this::findSidecar).toList();
+        return cases.stream().allMatch(Optional::isEmpty)
+                ? Optional.empty()
+                : Optional.of(Match.ofCases(cases.stream().map(match -> match.orElse(Match.YES))));
+    }
+
+    private Optional<Match> findSidecar(Workload workload) {
+        Map<String, String> annotations = new HashMap<>();
+        workload.layers()
+                .forEach(layer -> layer.readLabels("spec", "template", "metadata", "annotations")
+                        .forEach(annotations::putIfAbsent));
+        List<Map<String, String>> namespaces = namespacesByName.getOrDefault(workload.namespace(), List.of()).stream()
+                .map(resource -> resource.readLabels("metadata", "labels"))
+                .toList();
+        boolean isInjected = workload.listContainers()
+                .anyMatch(container -> container.getText("name").equals("istio-proxy"));
+        String setting =
+                workload.podLabels().getOrDefault(INJECTION_KEY, annotations.getOrDefault(INJECTION_KEY, "true"));
+        if (!isInjected
+                && (!Strings.CI.equalsAny(setting, "true", "yes", "y", "on", "")
+                        || workload.findPodNode("hostNetwork")
+                                .flatMap(ConfigNode::findBoolean)
+                                .orElse(false)
+                        || namespaces.stream().anyMatch(labels -> "disabled".equals(labels.get("istio-injection"))))) {
+            return Optional.of(Match.NO);
+        }
+        if (annotations.entrySet().stream()
+                        .anyMatch(entry -> entry.getKey().matches("traffic\\.sidecar\\.istio\\.io/\\w+Outbound\\w+")
+                                && !List.of("", "*").contains(entry.getValue()))
+                || workload.podLabels()
+                        .getOrDefault("istio.io/dataplane-mode", "")
+                        .equals("ambient")) {
+            return Optional.of(Match.MAYBE);
+        }
+        if (isInjected
+                || workload.podLabels().containsKey(INJECTION_KEY)
+                || workload.podLabels().containsKey("istio.io/rev")) {
+            return Optional.of(Match.YES);
+        }
+        // A Namespace may get its label outside its manifest.
+        return namespaces.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Match.ofCases(namespaces.stream()
+                        .map(labels ->
+                                "enabled".equals(labels.get("istio-injection")) || labels.containsKey("istio.io/rev")
+                                        ? Match.YES
+                                        : Match.MAYBE)));
+    }
+}

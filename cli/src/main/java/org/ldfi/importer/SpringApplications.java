@@ -1,0 +1,173 @@
+package org.ldfi.importer;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
+
+/** Merges Spring Boot documents in Spring's order, into the sets of properties that each service may have. */
+final class SpringApplications {
+    /** Captures the name, the profile and the extension of a file that Spring loads by default. */
+    private static final Pattern DEFAULT_FILE =
+            Pattern.compile("(bootstrap|application)(?:-(.+))?\\.(yaml|yml|properties)");
+
+    private static final List<String> EXTENSIONS = List.of("yaml", "yml", "properties");
+    private static final String CONFIG_DIRECTORY = "config";
+
+    /** @param profiles the conditions of the document, or none if it is always active */
+    private record Document(
+            ConfigNode node,
+            List<String> declaredNames,
+            List<String> profiles,
+            Path directory,
+            boolean isDefaultFile,
+            int rank) {}
+
+    private SpringApplications() {}
+
+    static boolean hasResilience4j(ConfigNode document) {
+        return hasPrefix(document, Resilience4jSettings.PREFIX);
+    }
+
+    static boolean isSpringDocument(ConfigNode document) {
+        return hasPrefix(document, "spring")
+                || DEFAULT_FILE
+                        .matcher(String.valueOf(document.getFile().getFileName()))
+                        .matches();
+    }
+
+    private static boolean hasPrefix(ConfigNode document, String prefix) {
+        return document.getYaml().entries() != null
+                && document.getYaml().asMapping().keySet().stream()
+                        .anyMatch(key -> StringUtils.substringBefore(key, '.').equalsIgnoreCase(prefix));
+    }
+
+    /** A service has several sets if its files are in several directories, if their order is unknown, or if a profile may be active. */
+    static Map<String, List<SpringProperties>> mergeDocuments(
+            List<ConfigNode> nodes, Set<String> serviceNames, Collection<String> omissions) {
+        List<Document> documents = nodes.stream()
+                .map(SpringApplications::readDocument)
+                .sorted(Comparator.comparingInt(Document::rank))
+                .toList();
+        Map<String, Map<Path, List<Document>>> documentsByOwner = new TreeMap<>();
+        for (Document document : documents) {
+            if (!document.profiles().isEmpty()) {
+                omissions.add(
+                        document.node().formatLocation()
+                                + ": the properties of a Spring profile are not imported, except where the files activate it and it is less tolerant");
+            }
+            ConfigFiles.findOwner(document.node(), listNames(document, documents).stream(), serviceNames)
+                    .ifPresentOrElse(
+                            owner -> documentsByOwner
+                                    .computeIfAbsent(owner, key -> new TreeMap<>())
+                                    .computeIfAbsent(document.directory(), key -> new ArrayList<>())
+                                    .add(document),
+                            () -> omissions.add(ConfigFiles.describeMissingOwner(document.node())));
+        }
+        Map<String, List<SpringProperties>> propertiesByOwner = new TreeMap<>();
+        documentsByOwner.forEach((owner, documentsByDirectory) -> {
+            List<List<Document>> withSettings = documentsByDirectory.values().stream()
+                    .filter(group -> group.stream().anyMatch(document -> hasResilience4j(document.node())))
+                    .toList();
+            propertiesByOwner.put(
+                    owner,
+                    (withSettings.isEmpty() ? documentsByDirectory.values() : withSettings)
+                            .stream()
+                                    .flatMap(SpringApplications::listAlternatives)
+                                    .toList());
+        });
+        return propertiesByOwner;
+    }
+
+    private static Document readDocument(ConfigNode node) {
+        SpringProperties properties = new SpringProperties(List.of(node));
+        List<String> profiles = new ArrayList<>();
+        Stream.of("spring.config.activate.on-profile", "spring.profiles")
+                .forEach(name -> profiles.addAll(properties.listTexts(name)));
+        properties
+                .listTexts("spring.config.activate.on-cloud-platform")
+                .forEach(platform -> profiles.add("!" + platform));
+        Path directory = Objects.requireNonNull(
+                node.getFile().toAbsolutePath().normalize().getParent());
+        boolean isInConfigDirectory = directory.endsWith(CONFIG_DIRECTORY);
+        Matcher file = DEFAULT_FILE.matcher(String.valueOf(node.getFile().getFileName()));
+        int rank = isInConfigDirectory ? 10 : 0;
+        if (file.matches()) {
+            rank += EXTENSIONS.indexOf(file.group(3))
+                    + (file.group(2) == null ? 0 : 100)
+                    + (file.group(1).equals("bootstrap") ? 0 : 1000);
+            Optional.ofNullable(file.group(2)).ifPresent(profiles::add);
+        }
+        return new Document(
+                node,
+                properties.listTexts("spring.application.name"),
+                profiles,
+                isInConfigDirectory ? Objects.requireNonNull(directory.getParent()) : directory,
+                file.matches(),
+                rank);
+    }
+
+    /** A document without a name has the only one of its file, or else of the default files beside it. */
+    private static List<String> listNames(Document document, List<Document> documents) {
+        return Stream.<Predicate<Document>>of(
+                        other -> other.equals(document),
+                        other -> other.node().getFile().equals(document.node().getFile()),
+                        other -> other.isDefaultFile() && other.directory().equals(document.directory()))
+                .map(filter -> documents.stream()
+                        .filter(filter)
+                        .flatMap(other -> other.declaredNames().stream())
+                        .distinct()
+                        .toList())
+                .filter(names -> names.size() == 1)
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    /** Spring does not define the precedence of a file with another name, so it may have the highest. */
+    private static Stream<SpringProperties> listAlternatives(List<Document> documents) {
+        List<Document> unconditional = documents.stream()
+                .filter(document -> document.profiles().isEmpty())
+                .toList();
+        SpringProperties base =
+                new SpringProperties(unconditional.stream().map(Document::node).toList());
+        List<String> activeProfiles = Stream.of("active", "include", "default")
+                .flatMap(key -> base.listTexts("spring.profiles." + key).stream())
+                .collect(Collectors.toCollection(ArrayList::new));
+        List.copyOf(activeProfiles)
+                .forEach(profile -> activeProfiles.addAll(base.listTexts("spring.profiles.group." + profile)));
+        if (activeProfiles.isEmpty()) {
+            activeProfiles.add("default");
+        }
+        List<Document> active = documents.stream()
+                .filter(document -> document.profiles().isEmpty()
+                        || document.profiles().stream()
+                                .anyMatch(condition -> condition.contains("!")
+                                        || Stream.of(StringUtils.split(condition, " &|()"))
+                                                .anyMatch(activeProfiles::contains)))
+                .toList();
+        Stream<List<Document>> orders = documents.stream()
+                .filter(document -> !document.isDefaultFile())
+                .map(document -> document.node().getFile())
+                .distinct()
+                .map(file -> active.stream()
+                        .sorted(Comparator.comparing(
+                                document -> document.node().getFile().equals(file)))
+                        .toList());
+        return Stream.concat(Stream.of(unconditional, active), orders)
+                .distinct()
+                .map(order ->
+                        new SpringProperties(order.stream().map(Document::node).toList()));
+    }
+}

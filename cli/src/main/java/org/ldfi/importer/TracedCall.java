@@ -1,0 +1,32 @@
+package org.ldfi.importer;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.ldfi.importer.RequestLine.Protocol;
+
+/**
+ * A call step, with what the traces show of its requests.
+ *
+ * @param caller a service
+ * @param lines never empty
+ * @param hosts the names under which the caller addresses the callee
+ * @param errorStatuses the HTTP statuses from 500 and the gRPC statuses with which the callee has failed
+ */
+record TracedCall(
+        String caller, EndpointId callee, List<RequestLine> lines, Set<String> hosts, Set<String> errorStatuses) {
+    /** Returns {@code UNKNOWN} unless all lines that show a protocol have the same. */
+    Protocol getProtocol() {
+        List<Protocol> protocols = lines.stream()
+                .map(RequestLine::protocol)
+                .filter(protocol -> protocol != Protocol.UNKNOWN)
+                .distinct()
+                .toList();
+        return protocols.size() == 1 ? protocols.get(0) : Protocol.UNKNOWN;
+    }
+
+    /** Returns the statuses that the result {@code error} stands for: that of a failed handler, and each traced one. */
+    Stream<String> listErrorStatuses() {
+        return Stream.concat(Stream.of(getProtocol() == Protocol.GRPC ? "INTERNAL" : "500"), errorStatuses.stream());
+    }
+}

@@ -1,0 +1,49 @@
+package org.ldfi.importer;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
+
+/** The requests of one endpoint to one callee, by which configuration selects its routes and retries. Its size is bounded. */
+final class TracedRequests {
+    private static final int MAX_VALUE_COUNT = 64;
+
+    private final Set<String> encodedLines = new HashSet<>();
+    private final TreeSet<String> hosts = new TreeSet<>();
+    private final TreeSet<String> errorStatuses = new TreeSet<>();
+    /** Stands for all lines once there are too many. */
+    private @Nullable String commonPrefix;
+
+    void addAttempt(CallTree.Attempt attempt) {
+        String line = attempt.getSpan().findTag(SpanSummaries.LINE);
+        if (!attempt.getSpan().tags().containsKey(SpanSummaries.REQUEST)
+                && !attempt.callees().isEmpty()) {
+            line = StringUtils.defaultIfEmpty(attempt.callees().get(0).findTag(SpanSummaries.LINE), line);
+        }
+        if (commonPrefix != null) {
+            commonPrefix = StringUtils.getCommonPrefix(commonPrefix, line);
+        } else if (!line.isEmpty() && encodedLines.add(line) && encodedLines.size() > MAX_VALUE_COUNT) {
+            commonPrefix = StringUtils.getCommonPrefix(encodedLines.toArray(String[]::new));
+        }
+        addValue(hosts, attempt.getSpan().findTag(SpanSummaries.PEER));
+        addValue(errorStatuses, attempt.getSpan().findTag(SpanSummaries.ERROR_STATUS));
+    }
+
+    private static void addValue(NavigableSet<String> values, String value) {
+        if (!value.isEmpty() && values.add(value) && values.size() > MAX_VALUE_COUNT) {
+            values.pollLast();
+        }
+    }
+
+    TracedCall createCall(String caller, EndpointId callee) {
+        List<RequestLine> lines = commonPrefix != null || encodedLines.isEmpty()
+                ? List.of(RequestLine.decodeLine(Objects.toString(commonPrefix, "")))
+                : encodedLines.stream().sorted().map(RequestLine::decodeLine).toList();
+        return new TracedCall(caller, callee, lines, hosts, errorStatuses);
+    }
+}
