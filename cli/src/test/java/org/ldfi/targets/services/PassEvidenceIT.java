@@ -145,11 +145,11 @@ class PassEvidenceIT extends CampaignTestBase {
     }
 
     @Test
-    void withMayFailTheNextRequestMayFailCleanly() throws Exception {
+    void withMayFailTheNextRequestMustStillPass() throws Exception {
         String text = formatFile("failing_next_request", ONE_RUN + "expect: {may_fail: true, command: 'true'}")
                 .replace("late_window_ms: 2000", "late_window_ms: 0");
 
-        assertThat(judgeFaults(text, ERROR).outcome()).isEqualTo(Outcome.PASS);
+        assertFailure(judgeFaults(text, ERROR), Outcome.VIOLATION, "a later request without faults fails");
     }
 
     @Test

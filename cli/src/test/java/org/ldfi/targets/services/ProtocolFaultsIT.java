@@ -61,6 +61,18 @@ class ProtocolFaultsIT {
     }
 
     @Test
+    void aMessageThatFollowsEachStartOnceIsNoLateWork() throws IOException {
+        Path file = writeServices("subscriber", "broker", "protocol: tcp", REQUEST);
+        Files.writeString(file, Files.readString(file).replace("late_window_ms: 0", "late_window_ms: 3000"));
+
+        CommandResult run =
+                runLdfi("run", "--services", file, "--fault-kinds=crash", "--output", directory.resolve("out"));
+
+        assertThat(run.assertExitCode(ExitCode.OK).out())
+                .containsIgnoringWhitespaces("messages that follow each start");
+    }
+
+    @Test
     void verdictNamesIgnoredCallsAndALongStreamOffersEveryCut() throws IOException {
         Path file = writeServices("context_loser", "long_stream", "ignore: [/convert, /metrics]", REQUEST);
 

@@ -51,6 +51,10 @@ class SimulatedFront {
         return processOrder(orderId, context) ? OK : ERROR;
     }
 
+    boolean isViolated(String orderId) {
+        return corruptedOrders.contains(orderId);
+    }
+
     private boolean processOrder(String orderId, String context) {
         boolean isCorrect = !spec.isDefective();
         String charge = "/charge?id=" + orderId;
@@ -130,10 +134,10 @@ class SimulatedFront {
         return ++failureCount <= spec.threshold() && callService("backup.0", "/item", context);
     }
 
-    /** Consecutive failures open the breaker, which rejects requests. The correct one closes after the spec's delay, and the defective one never. */
+    /** Consecutive failures open the breaker. The correct one then skips the call for the spec's delay, and the defective one rejects requests for good. */
     private boolean callWithFailFastBreaker(String context) {
         if (system.time.getNanos() < breakerEndNanos) {
-            return false;
+            return !spec.isDefective();
         }
         failureCount = callStore(context) ? 0 : failureCount + 1;
         if (failureCount >= spec.threshold()) {
@@ -178,7 +182,7 @@ class SimulatedFront {
         return true;
     }
 
-    private void scheduleTask(Duration delay, Runnable work) {
+    void scheduleTask(Duration delay, Runnable work) {
         system.time.scheduleTask(delay, () -> {
             if (isRunning) {
                 work.run();

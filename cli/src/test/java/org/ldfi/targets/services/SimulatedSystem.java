@@ -10,10 +10,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.ldfi.model.InputException;
 import org.ldfi.targets.external.ShellCommand;
 import org.ldfi.targets.services.config.ServicesFile;
 import org.ldfi.targets.services.process.Deployment;
@@ -30,13 +33,23 @@ import org.ldfi.targets.time.VirtualTime;
 /** The one copy of the system of a {@link SystemSpec}, in virtual time and without any process or socket. */
 final class SimulatedSystem implements ServiceHost, ServiceProcesses, SimulatedProxies.Servers {
     private static final String FRONT = "front.0";
+    private static final String STORE = "store.0";
     private static final String BACKUP = "backup.0";
     private static final Duration START_TIME = Duration.ofMillis(200);
     private static final Duration CHECK_TIME = Duration.ofMillis(10);
 
     final VirtualTime time = new VirtualTime();
     final SplittableRandom random;
+    /** The data of {@code store}, which {@code reset} clears. */
+    final Set<String> storedKeys = new HashSet<>();
+
     boolean isBackupDeadlocked;
+    /** How often {@code store.0} has started. */
+    int storeStartCount;
+
+    long resetNanos;
+    /** Whether the start of {@code store.0} fails unless the whole system starts. */
+    BooleanSupplier failsToRestartStore = () -> false;
 
     /** Creates each process of the entry service. */
     BiFunction<SimulatedSystem, SystemSpec, SimulatedFront> frontFactory = SimulatedFront::new;
@@ -57,6 +70,11 @@ final class SimulatedSystem implements ServiceHost, ServiceProcesses, SimulatedP
 
     int sendCall(String instance, String target, String traceContext) {
         return proxies.sendCall(instance, target, traceContext, spec.callTimeout());
+    }
+
+    /** As {@link SimulatedProxies#sendCallWithoutTimeout}. */
+    OptionalInt sendCallWithoutTimeout(String instance, String target, String traceContext, Runnable closeListener) {
+        return proxies.sendCallWithoutTimeout(instance, target, traceContext, closeListener);
     }
 
     private int sendStep(HttpRequest request) {
@@ -87,14 +105,19 @@ final class SimulatedSystem implements ServiceHost, ServiceProcesses, SimulatedP
     public CheckOutput runCheck(ShellCommand command, Map<String, String> variables, byte[] input, Duration timeout) {
         time.sleep(CHECK_TIME);
         String orderId = variables.get("LDFI_RUN_ID");
-        boolean isViolated =
-                chargeCountsByOrder.getOrDefault(orderId, 0) > 1 || front.corruptedOrders.contains(orderId);
+        boolean isViolated = chargeCountsByOrder.getOrDefault(orderId, 0) > 1 || front.isViolated(orderId);
         return new CheckOutput(isViolated ? 1 : 0, "the order is inconsistent");
     }
 
     @Override
     public void startInstances(List<Instance> instances, boolean isWholeSystem, Consumer<Instance> onListening) {
         time.sleep(START_TIME);
+        if (instances.stream().anyMatch(instance -> instance.name().equals(STORE))) {
+            if (!isWholeSystem && failsToRestartStore.getAsBoolean()) {
+                throw new InputException("the command of 'store.0' exited with code 1");
+            }
+            storeStartCount++;
+        }
         for (Instance instance : instances) {
             runningInstances.add(instance.name());
             front = instance.name().equals(FRONT) ? frontFactory.apply(this, spec) : front;
@@ -111,6 +134,7 @@ final class SimulatedSystem implements ServiceHost, ServiceProcesses, SimulatedP
     public void stopSystem() {
         List.copyOf(runningInstances).forEach(this::stopInstance);
         chargeCountsByOrder.clear();
+        storedKeys.clear();
     }
 
     private void stopInstance(String instance) {
@@ -192,6 +216,10 @@ final class SimulatedSystem implements ServiceHost, ServiceProcesses, SimulatedP
 
     @Override
     public String runCommand(String label, ShellCommand command) {
+        if (label.equals("reset")) {
+            storedKeys.clear();
+            resetNanos = time.getNanos();
+        }
         return "";
     }
 

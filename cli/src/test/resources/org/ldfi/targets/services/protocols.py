@@ -110,6 +110,10 @@ def serve_leaf(path: str, query: str, context: Headers) -> str:
     return "leaf\n"
 
 
+def serve_subscriber(path: str, query: str, context: Headers) -> str:
+    return "ok"
+
+
 def serve_long_stream(path: str, query: str, context: Headers) -> str:
     return "item\n" * 10
 
@@ -120,6 +124,28 @@ class MongoHandler(StreamRequestHandler):
             length = struct.unpack("<i", self.rfile.read(4))[0] - 4
             if len(self.rfile.read(length)) == length:
                 self.wfile.write(b"!")
+
+
+class BrokerHandler(StreamRequestHandler):
+    """Tests each connection once, 2 s after its first line, as nats-server does."""
+
+    def handle(self) -> None:
+        with suppress(OSError):
+            if self.rfile.readline():
+                self.wfile.write(b"+OK\r\n")
+                time.sleep(2)
+                self.wfile.write(b"PING\r\n")
+                self.rfile.read()
+
+
+def subscribe() -> socket.socket:
+    while True:
+        with suppress(OSError):
+            connection = connect_store()
+            connection.sendall(b'CONNECT {"verbose":true}\r\n')
+            if connection.recv(100):
+                return connection
+        time.sleep(0.1)
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -137,4 +163,5 @@ class Handler(BaseHTTPRequestHandler):
 
 
 ADDRESS = ("127.0.0.1", int(os.environ["PORT"]))
-ThreadingHTTPServer(ADDRESS, MongoHandler if ROLE == "mongo" else Handler).serve_forever()
+SUBSCRIPTION = subscribe() if ROLE == "subscriber" else None
+ThreadingHTTPServer(ADDRESS, {"mongo": MongoHandler, "broker": BrokerHandler}.get(ROLE, Handler)).serve_forever()

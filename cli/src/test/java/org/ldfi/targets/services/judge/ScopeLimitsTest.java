@@ -25,7 +25,7 @@ class ScopeLimitsTest {
             http | ''                        | GET | ''
             tcp  | ''                        | GET | background-messages
             tcp  | ''                        | ''  | background-messages opaque-messages
-            http | 'expect: {command: sh x}' | GET | state-changes
+            http | 'expect: {command: sh x}' | GET | state-changes unkeyed-check
             """)
     void limitIsStatedOnlyWhereItApplies(
             String protocol, String settings, String command, String expectedKinds, @TempDir Path directory) {

@@ -6,10 +6,14 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.ldfi.targets.time.VirtualTime;
 
 /** Proxies without sockets. The real {@link RunRegistry} names each call, decides its fault and records it. */
@@ -41,6 +45,22 @@ public final class SimulatedProxies implements Proxies {
 
     /** Returns the status that the caller gets. It waits for {@code timeout} if a fault drops a message. */
     public int sendCall(String instance, String target, String traceContext, Duration timeout) {
+        return sendCall(instance, target, traceContext, attempt -> {
+            time.sleep(timeout);
+            attempt.recordGaveUp();
+        });
+    }
+
+    /** Returns no status if a fault drops a message. The caller then waits until the proxy closes its connection, which runs {@code closeListener}. */
+    public OptionalInt sendCallWithoutTimeout(
+            String instance, String target, String traceContext, Runnable closeListener) {
+        List<Attempt> droppedAttempts = new ArrayList<>();
+        int status = sendCall(instance, target, traceContext, droppedAttempts::add);
+        droppedAttempts.forEach(attempt -> attempt.run.addHungConnectionCloser(closeListener));
+        return droppedAttempts.isEmpty() ? OptionalInt.of(status) : OptionalInt.empty();
+    }
+
+    private int sendCall(String instance, String target, String traceContext, Consumer<Attempt> dropListener) {
         Run exclusiveRun = registry.getExclusiveRun();
         if (exclusiveRun != null
                 && (exclusiveRun.plan.isCrashed(instance)
@@ -65,12 +85,12 @@ public final class SimulatedProxies implements Proxies {
                 : decision.injection().status();
         time.sleep(LATENCY);
         if (decision.attempt() != null) {
-            endAttempt(decision.attempt(), status, timeout);
+            endAttempt(decision.attempt(), status, dropListener);
         }
         return action == Injection.Action.FORWARD || action == Injection.Action.ANSWER ? status : NO_RESPONSE;
     }
 
-    private void endAttempt(Attempt attempt, int status, Duration timeout) {
+    private void endAttempt(Attempt attempt, int status, Consumer<Attempt> dropListener) {
         Injection.Action action = attempt.injection.action();
         if (action.hasHandler || action == Injection.Action.ANSWER) {
             attempt.recordHandlerEnd(Integer.toString(status));
@@ -79,10 +99,7 @@ public final class SimulatedProxies implements Proxies {
             case FORWARD, ANSWER -> attempt.recordDelivery();
             case RESET -> attempt.recordDisconnect();
             case CRASH -> attempt.run.recordCrash(attempt.position.instance());
-            case DROP_REQUEST, DROP_RESPONSE -> {
-                time.sleep(timeout);
-                attempt.recordGaveUp();
-            }
+            case DROP_REQUEST, DROP_RESPONSE -> dropListener.accept(attempt);
             default -> throw new UnsupportedOperationException("the action " + action + " is not simulated");
         }
     }

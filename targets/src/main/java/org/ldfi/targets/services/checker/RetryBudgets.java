@@ -1,29 +1,39 @@
 package org.ldfi.targets.services.checker;
 
-import org.ldfi.targets.services.history.Failure;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.ldfi.model.Fault;
+import org.ldfi.targets.services.history.Baseline;
+import org.ldfi.targets.services.history.Call;
 import org.ldfi.targets.services.history.Observation;
 
-/**
- * Tells a spent retry budget from a defect that needs a lasting fault. Both fail one of several consecutive requests under that fault. A spent budget is
- * harmless if the system recovers.
- */
+/** Tells a spent retry budget from a defect that needs a lasting fault. Both fail one of several consecutive requests under that fault. */
 public final class RetryBudgets {
-    /** A budget that time renews lasts for a slightly varying number of requests. */
-    private static final double MAX_COUNT_RATIO = 1.25;
-
     private RetryBudgets() {}
 
-    /** Returns whether {@code run} has a failed response, after earlier requests under its faults have passed. */
-    public static boolean mayBeSpent(Observation run) {
-        Failure failure = run.failure();
-        return run.requestCount() > 1 && failure != null && failure.isFinal() && !failure.isUntraced();
+    /**
+     * Returns whether {@code failedRun} reports an error, and lacks a call that has saved one of the {@code earlierRuns}: one that another replica
+     * of a faulted service has answered, or one that {@code baseline} does not make.
+     */
+    public static boolean hasOmittedRetry(Observation failedRun, List<Observation> earlierRuns, Baseline baseline) {
+        Set<String> faultedServices =
+                failedRun.faults().faults().stream().map(Fault::getRealService).collect(Collectors.toSet());
+        Set<String> usualNames = collectAnsweredNames(baseline.runs());
+        Set<String> answeredNames = collectAnsweredNames(List.of(failedRun));
+        return !failedRun.hasSuccessStatus()
+                && streamAnsweredCalls(earlierRuns)
+                        .filter(call -> !answeredNames.contains(call.callName()))
+                        .anyMatch(call ->
+                                faultedServices.contains(call.getService()) || !usualNames.contains(call.callName()));
     }
 
-    /** Returns whether {@code burst}, whose faults began only with its first request, has failed as {@code delayedRun} has and about as soon. */
-    public static boolean isSpentAlike(Observation delayedRun, Observation burst) {
-        return delayedRun.failure() != null
-                && burst.failure() != null
-                && delayedRun.failure().isSameAs(burst.failure())
-                && burst.requestCount() <= MAX_COUNT_RATIO * delayedRun.requestCount();
+    private static Set<String> collectAnsweredNames(List<Observation> runs) {
+        return streamAnsweredCalls(runs).map(Call::callName).collect(Collectors.toSet());
+    }
+
+    private static Stream<Call> streamAnsweredCalls(List<Observation> runs) {
+        return runs.stream().flatMap(Observation::streamCalls).filter(Call::isAnswered);
     }
 }

@@ -123,6 +123,11 @@ public record Call(
         return message == null ? "" : message.getTable(clientRequest);
     }
 
+    /** Returns whether the caller got the instance's response. A status of 500 or above is no answer. */
+    public boolean isAnswered() {
+        return result.equals(handlerResult) && !result.startsWith("5");
+    }
+
     public String getRequestBody() {
         return request.substring(request.indexOf(' ') + 1);
     }

@@ -31,6 +31,15 @@ public record Failure(
         this(kind, result, reason, remedy, List.of(), null, null, null);
     }
 
+    /** Returns the failure of a process, for the first line of {@code description}. */
+    public static Failure ofExit(String description) {
+        return new Failure(
+                FailureKind.EXIT,
+                Results.PROCESS_EXITED,
+                description.lines().findFirst().orElseThrow(),
+                "correct that service");
+    }
+
     /** Returns the failure of the calls with {@code callNames}, whose reason ends with {@code suffix}. */
     public static Failure ofUntracedCalls(List<String> callNames, String suffix, String remedy) {
         String reason = "a call arrived without the request's trace context: " + String.join(", ", callNames) + suffix;

@@ -58,6 +58,11 @@ public record Observation(
         return new Observation(entry, steps, failure, faults, firedFaults, null, hasStall, untracedCalls, requestCount);
     }
 
+    /** Returns this run as one whose outcome has lasted too long for a delay to explain it. */
+    public Observation withoutDelays() {
+        return new Observation(entry, steps, failure, faults, firedFaults, null, false, untracedCalls, requestCount);
+    }
+
     /** Returns this run with the failure and the delays of {@code laterRun}, a request without faults that followed it and failed. */
     public Observation withLaterFailure(Observation laterRun) {
         Failure later = Objects.requireNonNull(laterRun.failure);
@@ -98,6 +103,11 @@ public record Observation(
                 .collect(Collectors.toSet());
         streamCalls().filter(call -> paths.contains(call.path())).forEach(call -> instances.add(call.instance()));
         return instances;
+    }
+
+    /** Returns whether the last response has a status of 2xx. */
+    public boolean hasSuccessStatus() {
+        return entry.result().startsWith("2", entry.result().lastIndexOf(' ') + 1);
     }
 
     /** Returns whether the run has failed in a way that no late work can change. */
@@ -185,14 +195,12 @@ public record Observation(
         return callsByKey;
     }
 
-    /** Returns the answered calls whose request equals that of an earlier answered call. A status of 500 or above is no answer. */
+    /** Returns the answered calls whose request equals that of an earlier answered call.  */
     public List<Call> listRepeatedCalls() {
         Set<List<String>> requests = new HashSet<>();
         List<Call> calls = new ArrayList<>();
         for (Call call : streamCalls().toList()) {
-            if (call.result().equals(call.handlerResult())
-                    && !call.result().startsWith("5")
-                    && !requests.add(List.of(call.callName(), call.request()))) {
+            if (call.isAnswered() && !requests.add(List.of(call.callName(), call.request()))) {
                 calls.add(call);
             }
         }

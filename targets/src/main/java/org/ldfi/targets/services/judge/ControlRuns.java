@@ -1,6 +1,7 @@
 package org.ldfi.targets.services.judge;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.ldfi.model.Fault;
@@ -11,13 +12,13 @@ import org.ldfi.targets.services.history.History;
 import org.ldfi.targets.services.history.History.Event;
 import org.ldfi.targets.services.process.ExclusiveLeaseRequiredException;
 import org.ldfi.targets.services.profile.ProfileFact;
+import org.ldfi.targets.services.run.CheckRunner.Check;
 import org.ldfi.targets.services.run.ExperimentAttempt;
 import org.ldfi.targets.services.run.RunMode;
 import org.ldfi.targets.services.run.ServiceEnvironment;
 import org.ldfi.targets.services.scenario.OtherRequests;
 import org.ldfi.targets.services.scenario.Scenario;
 import org.ldfi.targets.services.scenario.ScenarioExecutor;
-import org.ldfi.targets.services.scenario.ScenarioExecutor.CheckedRun;
 import org.ldfi.targets.services.scenario.Step;
 
 /** Tests whether something that the experiment of {@code attempt} has shown also happens without its faults. */
@@ -47,20 +48,48 @@ record ControlRuns(ExperimentAttempt attempt, ScenarioExecutor executor) {
     }
 
     /**
-     * Returns whether the check of a run without faults also fails after as many requests and as much time as that of {@code failedRun} just has, and adds
+     * Returns whether the check of a run without faults also fails after as many requests and as much time as {@code failedCheck} just has, and adds
      * that to the profile.
      */
-    boolean learnLatestOnlyCheck(int phase, CheckedRun failedRun)
+    boolean learnLatestOnlyCheck(int phase, Check failedCheck)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         ServiceEnvironment environment = attempt.environment();
-        int laterRequestCount = executor.getDriver().getRequestCount() - failedRun.requestNumber();
+        Step laterRequests = new Step.SendLater(RunMode.RECOVERING);
         Scenario control = createSingleRun(phase, RunMode.JUDGED)
                 .removeAllFaults()
                 .appendSteps(
+                        new Step.TolerateFailure(laterRequests),
                         new Step.TolerateFailure(
-                                new Step.Repeat(laterRequestCount, new Step.Send(FaultSet.EMPTY, RunMode.RECOVERING))),
+                                new Step.RepeatUntil(executor.getDriver().getRequestCount(), laterRequests)),
                         new Step.TolerateFailure(new Step.SendOthers(RunMode.RECOVERING)),
-                        new Step.RepeatCheck(environment.time.measureTimeSince(failedRun.endNanos())));
+                        new Step.RepeatCheck(failedCheck.getAge()));
+        if (!hasFailingCheck(control)) {
+            return false;
+        }
+        environment.addFact(new ProfileFact.LatestOnlyCheck(attempt.experiment().withoutFaults()));
+        environment.notices.add(
+                "expect.command also fails for a run without faults once later requests have been served, so it was not repeated after them");
+        return true;
+    }
+
+    /** Returns whether the check of a run without faults in {@code phase} fails at {@code age} since its request began, and adds that to the profile. */
+    boolean learnCheckExpiry(int phase, Duration age)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        if (!hasFailingCheck(
+                createSingleRun(phase, RunMode.JUDGED).removeAllFaults().appendSteps(new Step.RepeatCheck(age)))) {
+            return false;
+        }
+        attempt.environment()
+                .addFact(new ProfileFact.CheckExpiry(attempt.experiment().withoutFaults(), age));
+        attempt.environment()
+                .notices
+                .add(
+                        "late work: expect.command also fails some time after a run without faults, so it was repeated only until then");
+        return true;
+    }
+
+    private boolean hasFailingCheck(Scenario control)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         for (int count = 0; count < REQUIRED_FAILURE_COUNT; count++) {
             Event failure = executor.executeScenario(control).failureEvent();
             if (failure == null
@@ -69,9 +98,6 @@ record ControlRuns(ExperimentAttempt attempt, ScenarioExecutor executor) {
                 return false;
             }
         }
-        environment.addFact(new ProfileFact.LatestOnlyCheck(attempt.experiment().withoutFaults()));
-        environment.notices.add(
-                "expect.command also fails for a run without faults once later requests have been served, so it was not repeated after them");
         return true;
     }
 

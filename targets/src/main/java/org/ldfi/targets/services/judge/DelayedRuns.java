@@ -48,6 +48,10 @@ final class DelayedRuns {
         return faults.faults().stream().anyMatch(fault -> !fault.kind().isOnAttempt());
     }
 
+    static boolean hasOnlyInstanceFaults(FaultSet faults) {
+        return faults.faults().stream().noneMatch(fault -> fault.kind().isOnAttempt());
+    }
+
     /** Records the passing {@code run} of {@code watch}, and returns whether it has reached a point for the first time. */
     boolean addRun(QuiescenceCheck watch, Observation run) {
         ExperimentAttempt attempt = watch.attempt();

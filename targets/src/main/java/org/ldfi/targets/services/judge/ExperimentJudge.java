@@ -225,6 +225,8 @@ public final class ExperimentJudge {
         observations.forEach(environment.names::publishNames);
         attempt.checkCurrent();
         environment.failures.addAnswer(experiment, decision.isPass());
+        Stream.ofNullable(decision.sample().run().failure())
+                .forEach(failure -> environment.failures.addFinding(experiment, failure));
         List<RunNotes.Remark> remarks = new ArrayList<>(Remarks.listCommandRemarks(environment));
         Sample sample = decision.sample();
         List<Fault> otherPoints = List.of();

@@ -84,6 +84,9 @@ record FailedResponseWatch(
         if (decision.flakiness() != null
                 || failure == null
                 || !failure.skipsCheck()
+                || (mode == RunMode.HELD
+                        && attempt.hasExpiredCheck(
+                                mode, environment.file.timing().lateWindow().multipliedBy(2)))
                 || environment.file.expectation().command() == null) {
             return decision;
         }
@@ -184,8 +187,7 @@ record FailedResponseWatch(
         Observation run = executor.executeScenario(Scenario.ofSingleRun(
                         phase, isWholeSystem, attempt.experiment().faults(), RunMode.JUDGED))
                 .getLastRun();
-        if (!executor.getCheckedRun().result().hasPassedCheck()
-                || !lease.sandbox().isHealthy()) {
+        if (!executor.getCheckedRun().hasPassedCheck() || !lease.sandbox().isHealthy()) {
             return null;
         }
         Duration window = environment.file.timing().lateWindow();
@@ -208,6 +210,10 @@ record FailedResponseWatch(
                         new Step.DiscardIdleMessages(),
                         createFailingStep(mode))
                 .getLastRun();
+        if (mode == RunMode.REPEATED) {
+            // The late work of these requests must not meet another run.
+            lease.sandbox().markUnhealthy();
+        }
         if (run.failure() != null && run.failure().isUntraced()) {
             return run;
         }
@@ -225,7 +231,9 @@ record FailedResponseWatch(
 
     /** The experiment is known to fail, so a judged run need not await the repair of its check. */
     private Step createFailingStep(RunMode mode) {
-        return new Step.Send(attempt.experiment().faults(), mode == RunMode.JUDGED ? RunMode.PROBING : mode);
+        return new Step.Send(
+                attempt.experiment().faults(),
+                mode == RunMode.JUDGED || mode.keepsHungConnections() ? RunMode.PROBING : mode);
     }
 
     /** Runs the experiment on a new system, and its check after the window, whatever fails before. The check may need an instance that exits. */
@@ -244,7 +252,7 @@ record FailedResponseWatch(
             attempt.awaitTime(ExperimentAttempt.POLL_INTERVAL);
         }
         Failure failure = environment.executor.crashRecovery.runCheck(
-                environment.executor.checks, executor.getCheckedRun().result().check());
+                environment.executor.checks, executor.getCheckedRun().check());
         // The first failure, or its untraced calls, must not meet the next experiment.
         lease.sandbox().markUnhealthy();
         attempt.checkCurrent();

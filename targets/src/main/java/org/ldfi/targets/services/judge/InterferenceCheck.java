@@ -191,9 +191,7 @@ public final class InterferenceCheck {
         QuiescenceCheck late = answer.lateWatch();
         if (late != null) {
             return verifyLateFailure(
-                    new QuiescenceCheck(
-                            attempt, late.baseline(), late.phase(), late.passes(), late.mode(), late.hasOtherCalls()),
-                    lease);
+                    new QuiescenceCheck(attempt, late.baseline(), late.phase(), late.passes(), late.mode()), lease);
         }
         RunAccumulator accumulator =
                 new RunAccumulator(attempt, baseline, RepeatPolicy.MAJORITY_RUN_COUNT, 0, answer.hasFailed());

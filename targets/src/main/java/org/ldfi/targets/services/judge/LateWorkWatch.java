@@ -8,10 +8,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,8 +32,11 @@ import org.ldfi.targets.services.checker.RunClassifier.Sample;
 import org.ldfi.targets.services.history.Baseline;
 import org.ldfi.targets.services.history.Call;
 import org.ldfi.targets.services.history.Failure;
+import org.ldfi.targets.services.history.FailureKind;
 import org.ldfi.targets.services.history.Observation;
 import org.ldfi.targets.services.judge.QuiescenceQueue.Placement;
+import org.ldfi.targets.services.process.LeaseQueue.Priority;
+import org.ldfi.targets.services.process.SandboxPool.LeaseKind;
 import org.ldfi.targets.services.profile.ProfileFact;
 import org.ldfi.targets.services.profile.RunCache;
 import org.ldfi.targets.services.profile.SystemProfile;
@@ -39,6 +44,7 @@ import org.ldfi.targets.services.run.ExperimentAttempt;
 import org.ldfi.targets.services.run.RunMode;
 import org.ldfi.targets.services.run.ServiceEnvironment;
 import org.ldfi.targets.services.scenario.OtherRequests;
+import org.ldfi.targets.services.scenario.ScenarioExecutor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +68,10 @@ final class LateWorkWatch {
 
     private final ServiceEnvironment environment;
     private final QuiescenceQueue queue;
+    private final RecoveryWatches recoveryWatches;
+    /** For each version of the run cache, request without faults, mode and phase: how its watch fails, if it does. */
+    private final Map<List<Object>, AtomicReference<Optional<Failure>>> controlFailuresByWatch =
+            new ConcurrentHashMap<>();
 
     /** For each request without faults and service, the first experiment that held a fault in that service. */
     private final Map<List<Object>, Experiment> holdersByService = new ConcurrentHashMap<>();
@@ -72,6 +82,7 @@ final class LateWorkWatch {
     LateWorkWatch(ServiceEnvironment environment) {
         this.environment = environment;
         this.queue = new QuiescenceQueue(environment);
+        this.recoveryWatches = new RecoveryWatches(environment);
     }
 
     /** Watches the request of {@code attempt}, which has no faults, unless that has passed before. */
@@ -117,17 +128,21 @@ final class LateWorkWatch {
     @Nullable
     LateFailure watchPasses(ExperimentAttempt attempt, Baseline baseline, List<Sample> samples)
             throws TargetException, IOException, InterruptedException {
-        if (environment.file.timing().lateWindow().isZero()) {
-            return null;
-        }
         Map<Integer, List<Observation>> passesByPhase = samples.stream()
                 .filter(sample -> !sample.hasFailed())
                 .collect(Collectors.groupingBy(
                         Sample::phase, TreeMap::new, Collectors.mapping(Sample::run, Collectors.toList())));
         List<QuiescenceCheck> plainWatches = passesByPhase.entrySet().stream()
-                .map(entry ->
-                        new QuiescenceCheck(attempt, baseline, entry.getKey(), entry.getValue(), RunMode.JUDGED, false))
+                .map(entry -> new QuiescenceCheck(attempt, baseline, entry.getKey(), entry.getValue(), RunMode.JUDGED))
                 .toList();
+        // These need no window, and a failure that they show in seconds would keep several of the other watches
+        // waiting.
+        LateFailure unrecovered = chooseFailure(
+                performWatches(attempt, recoveryWatches.listWatches(plainWatches)), RunMode.UNREPAIRED, RunMode.BURST);
+        if (environment.file.timing().lateWindow().isZero()
+                || (unrecovered != null && unrecovered.decision().isFailure())) {
+            return unrecovered;
+        }
         // With random routing, only some runs meet a crashed replica.
         int runCount = Math.max(
                 1,
@@ -170,7 +185,10 @@ final class LateWorkWatch {
             environment.notices.add("[" + attempt.experiment().faults()
                     + "] failed for a request that was sent once its faults had lasted for late_window_ms");
         }
-        return lasting == null ? late : lasting;
+        return Stream.of(lasting, late, unrecovered)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Repeats only the watch of {@code earlier}. The result is flaky unless that fails again. */
@@ -209,7 +227,7 @@ final class LateWorkWatch {
         FaultSet faults = attempt.experiment().faults();
         List<String> services =
                 faults.faults().stream().map(Fault::getRealService).distinct().toList();
-        boolean isWholeInstances = hasOnlyInstanceFaults(attempt);
+        boolean isWholeInstances = DelayedRuns.hasOnlyInstanceFaults(faults);
         if (services.size() != 1
                 || (!isWholeInstances && faults.size() > 1)
                 || !environment.pool.listCopies().get(0).getRegistry().hasLastingFault(faults)) {
@@ -235,7 +253,7 @@ final class LateWorkWatch {
 
     private boolean canRepeatRequests(ExperimentAttempt attempt) {
         return attempt.experiment().faults().size() > 0
-                && hasOnlyInstanceFaults(attempt)
+                && DelayedRuns.hasOnlyInstanceFaults(attempt.experiment().faults())
                 && environment.file.canRepeatUnderFaults();
     }
 
@@ -253,13 +271,8 @@ final class LateWorkWatch {
                 .sorted(Comparator.comparing((QuiescenceCheck watch) -> !delayedRuns.hasUnrepeatedCall(watch))
                         .thenComparing(watch -> watch.phase() == 0))
                 .limit(plainWatches.get(0).baseline().isUniform(false) ? 1 : Long.MAX_VALUE)
-                .map(watch -> watch.withMode(RunMode.REPEATED, delayedRuns.hasOtherCalls(watch)))
+                .map(watch -> watch.withMode(RunMode.REPEATED))
                 .toList();
-    }
-
-    private static boolean hasOnlyInstanceFaults(ExperimentAttempt attempt) {
-        return attempt.experiment().faults().faults().stream()
-                .noneMatch(fault -> fault.kind().isOnAttempt());
     }
 
     /** Returns the watches in which the faults of {@code attempt} last. A window may show that it needs further ones. */
@@ -270,11 +283,11 @@ final class LateWorkWatch {
             plainWatches.stream()
                     .filter(watch -> !watch.baseline().isUniform(true)
                             || watch.phase() == plainWatches.get(0).phase())
-                    .forEach(watch -> watches.add(watch.withMode(RunMode.HELD, false)));
+                    .forEach(watch -> watches.add(watch.withMode(RunMode.HELD)));
         }
         // Equal requests may still leave state: a caller may mark an instance down only after an earlier success.
         if (needsDelayedRequest(attempt.experiment(), isFirstHolder)) {
-            plainWatches.forEach(watch -> watches.add(watch.withMode(RunMode.DELAYED, false)));
+            plainWatches.forEach(watch -> watches.add(watch.withMode(RunMode.DELAYED)));
         }
         return watches;
     }
@@ -331,7 +344,10 @@ final class LateWorkWatch {
                 if (!failures.isEmpty()) {
                     return new Decision(failures.get(0), INTERMITTENT_FAILURE);
                 }
-                if (watch.mode() == RunMode.DELAYED && delayedRuns.addRun(watch, passed.run()) && !hasNewPoint) {
+                if (watch.mode() == RunMode.DELAYED
+                        && watch.getFaults().size() > 0
+                        && delayedRuns.addRun(watch, passed.run())
+                        && !hasNewPoint) {
                     // One repeat shows whether the point recurs.
                     hasNewPoint = true;
                 } else if (hasMissedHang(watch) && spareDelayedCount > 0) {
@@ -353,15 +369,21 @@ final class LateWorkWatch {
                     hasFailed = true;
                     continue;
                 }
-                if (sample.isCounted() && failed.isLate() && failsWithoutFaults(watch, failed, earlierProfile)) {
-                    if (watch.getFaults().size() > 0 && failed.checkLifetime() == null) {
+                if (sample.isCounted() && failed.isLate() && failsInLastingControl(watch, failed)) {
+                    return null;
+                }
+                if (sample.isCounted()
+                        && failed.isLate()
+                        && !RecoveryCheck.accepts(watch.mode())
+                        && failsWithoutFaults(watch, failed, earlierProfile)) {
+                    if (watch.getFaults().size() > 0 && failed.checkTimes() == null) {
                         // The faults may have caused this failure nevertheless.
                         requiredPassCount = RepeatPolicy.MAJORITY_RUN_COUNT;
                     }
                     voidCount++;
                     continue;
                 }
-                environment.failures.addSample(experiment, sample);
+                environment.failures.addSample(watch.attempt().cache().version, experiment, sample);
                 if (!sample.isCounted()) {
                     voidCount++;
                     requiredPassCount = RepeatPolicy.MAJORITY_RUN_COUNT;
@@ -370,7 +392,7 @@ final class LateWorkWatch {
                             sample,
                             new Flakiness(
                                     Flakiness.Kind.VARYING_OUTCOME, "it passed in some runs, and failed in another"));
-                } else if (failures.add(sample) && failures.size() >= environment.file.repeatCount()) {
+                } else if (failures.add(sample) && failures.size() >= countRequiredFailures(watch, sample)) {
                     return RepeatPolicy.chooseSample(failures);
                 }
             } else if (result instanceof QuiescenceResult.Unexplained unexplained) {
@@ -390,6 +412,39 @@ final class LateWorkWatch {
                 new Flakiness(
                         deviationCount > 0 ? Flakiness.Kind.UNFIRED_FAULT : Flakiness.Kind.DISCARDED_RUNS,
                         "its waits for late work kept being void, or its faults did not fire in them"));
+    }
+
+    /** A missing recovery has taken long to show, and has had its control. The search confirms it by another experiment. */
+    private int countRequiredFailures(QuiescenceCheck watch, Sample failure) {
+        return RecoveryCheck.accepts(watch.mode())
+                        && Objects.requireNonNull(failure.run().failure()).kind() == FailureKind.LATER_REQUEST
+                ? 1
+                : environment.file.repeatCount();
+    }
+
+    /** The baseline's watch is a window shorter than one whose faults last. Returns whether {@code watch} without its faults also ends as {@code failed}. */
+    private boolean failsInLastingControl(QuiescenceCheck watch, QuiescenceResult.Failed failed)
+            throws TargetException, IOException, InterruptedException {
+        if (watch.getFaults().size() == 0
+                || failed.checkTimes() != null
+                || (watch.mode() != RunMode.HELD && watch.mode() != RunMode.DELAYED)) {
+            return false;
+        }
+        QuiescenceCheck control = watch.createControl();
+        watchBaseline(control.attempt(), watch.baseline());
+        AtomicReference<Optional<Failure>> slot = controlFailuresByWatch.computeIfAbsent(
+                List.of(control.attempt().cache().version, control.attempt().experiment(), watch.mode(), watch.phase()),
+                key -> new AtomicReference<>());
+        synchronized (slot) {
+            if (slot.get() == null) {
+                slot.set(Optional.ofNullable(decideWatch(control))
+                        .filter(Decision::isFailure)
+                        .map(decision -> decision.sample().run().failure()));
+            }
+            return Objects.requireNonNull(slot.get())
+                    .filter(Objects.requireNonNull(failed.run().failure())::isSameAs)
+                    .isPresent();
+        }
     }
 
     /** Returns whether the delayed requests of {@code watch} have so far missed a hung replica that they call without its hang. */
@@ -438,21 +493,43 @@ final class LateWorkWatch {
             throws TargetException, IOException, InterruptedException {
         Experiment faultFree = watch.attempt().experiment().withoutFaults();
         Failure failure = Objects.requireNonNull(failed.run().failure());
-        Duration checkLifetime = failed.checkLifetime();
+        QuiescenceResult.CheckTimes checkTimes = failed.checkTimes();
         boolean isFailedResponse = failure.isFinal() && !failure.isUntraced();
         if (watch.getFaults().size() > 0) {
             // On a cluster, another worker may have answered the experiment without faults.
             watchBaseline(ExperimentAttempt.beginAttempt(environment, faultFree), watch.baseline());
-        } else if (checkLifetime != null) {
-            environment.addFact(new ProfileFact.CheckLifetime(faultFree, checkLifetime));
+        } else if (checkTimes != null) {
+            environment.addFact(
+                    watch.mode() == RunMode.HELD
+                            ? new ProfileFact.CheckExpiry(faultFree, checkTimes.failureAge())
+                            : new ProfileFact.CheckLifetime(faultFree, checkTimes.lifetime()));
             environment.notices.add("late work: expect.command also fails some time after a run without faults ("
                     + failure.reason() + "), so it was repeated only until then");
         } else if (isFailedResponse) {
             environment.addFact(new ProfileFact.IdleFailure());
         }
-        return checkLifetime == null
+        return checkTimes == null
                 ? (isFailedResponse && environment.getProfile().hasIdleFailure() != earlierProfile.hasIdleFailure())
                         || environment.getProfile().countConflicts() > earlierProfile.countConflicts()
-                : environment.getProfile().mayHaveExpiredCheck(faultFree, checkLifetime);
+                : environment.getProfile().mayHaveExpiredCheck(faultFree, checkTimes.lifetime())
+                        || learnCheckExpiry(watch, checkTimes.failureAge());
+    }
+
+    /** Returns whether the check of a run without faults also fails at {@code age} since its request began. */
+    private boolean learnCheckExpiry(QuiescenceCheck watch, Duration age)
+            throws TargetException, IOException, InterruptedException {
+        ExperimentAttempt attempt = watch.attempt();
+        Duration window = environment.file.timing().lateWindow();
+        if (attempt.hasExpiredCheck(watch.mode(), age)) {
+            return true;
+        }
+        boolean hasPassedBaselineWatch = age.compareTo(window) <= 0
+                && !environment.getProfile().mayHaveExpiredCheck(attempt.experiment(), window);
+        return !hasPassedBaselineWatch
+                && environment.withLease(
+                        LeaseKind.WATCH,
+                        Priority.FAILURE,
+                        lease -> new ControlRuns(attempt, new ScenarioExecutor(attempt, watch.baseline(), lease))
+                                .learnCheckExpiry(watch.phase(), age));
     }
 }

@@ -2,7 +2,6 @@ package org.ldfi.targets.services.judge;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,19 +20,19 @@ import org.ldfi.targets.services.checker.RunClassifier.DiscardReason;
 import org.ldfi.targets.services.checker.RunClassifier.Sample;
 import org.ldfi.targets.services.history.Baseline;
 import org.ldfi.targets.services.history.Failure;
-import org.ldfi.targets.services.history.History;
 import org.ldfi.targets.services.history.History.Event;
 import org.ldfi.targets.services.history.Observation;
 import org.ldfi.targets.services.process.ExclusiveLeaseRequiredException;
 import org.ldfi.targets.services.process.SandboxPool.Lease;
+import org.ldfi.targets.services.profile.ProfileFact;
 import org.ldfi.targets.services.run.CheckRunner.Check;
 import org.ldfi.targets.services.run.ExperimentAttempt;
 import org.ldfi.targets.services.run.RunMode;
+import org.ldfi.targets.services.run.RunResult;
 import org.ldfi.targets.services.run.ServiceEnvironment;
 import org.ldfi.targets.services.scenario.SandboxDriver;
 import org.ldfi.targets.services.scenario.Scenario;
 import org.ldfi.targets.services.scenario.ScenarioExecutor;
-import org.ldfi.targets.services.scenario.ScenarioExecutor.CheckedRun;
 import org.ldfi.targets.services.scenario.Step;
 
 /**
@@ -67,9 +66,6 @@ final class PhaseRunner {
 
     /** How many requests without faults a new system serves before one fails, as it does under a rate limit. */
     private int requestLimit = Integer.MAX_VALUE;
-
-    /** The most requests after which a repeat has been followed by a status that only faults allow; 0 if none awaits verification. */
-    private int degradedRequestCount;
 
     PhaseRunner(ExperimentAttempt attempt, Baseline baseline, Lease lease, RunAccumulator accumulator) {
         this.environment = attempt.environment();
@@ -144,13 +140,6 @@ final class PhaseRunner {
                 addConsecutiveRuns();
                 decision = accumulator.getDecision();
             }
-            if (decision != null
-                    && decision.isPass()
-                    && degradedRequestCount > 0
-                    && !environment.file.timing().lateWindow().isZero()) {
-                verifyRecovery(degradedRequestCount);
-                degradedRequestCount = 0;
-            }
         }
         return decision;
     }
@@ -179,7 +168,7 @@ final class PhaseRunner {
         while (accumulator.getDecision() == null) {
             Observation run = executor.executeSteps(new Step.RestartInPhase(phase, isWholeSystem), experimentStep)
                     .getLastRun();
-            CheckedRun checkedRun = executor.getCheckedRun();
+            RunResult checkedRun = executor.getCheckedRun();
             Observation otherFailure =
                     run.failure() == null && verifiedPasses.stream().noneMatch(pass -> pass.phase() == phase)
                             ? executor.executeSteps(new Step.SendOthers(RunMode.RECOVERING))
@@ -189,10 +178,9 @@ final class PhaseRunner {
                 continue;
             }
             run = otherFailure == null ? run : otherFailure;
-            Failure checkFailure =
-                    run.failure() == null ? repeatCheck(checkedRun.result().check()) : null;
+            Failure checkFailure = run.failure() == null ? repeatCheck(checkedRun.check()) : null;
             if (checkFailure != null && !checkFailure.isExit()) {
-                if (controls.learnLatestOnlyCheck(phase, checkedRun)) {
+                if (controls.learnLatestOnlyCheck(phase, checkedRun.check())) {
                     continue;
                 }
                 environment.notices.add(
@@ -219,7 +207,7 @@ final class PhaseRunner {
     private @Nullable Failure repeatCheck(Check check)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         if (!driver.hasRestartableState()
-                || !environment.file.keepsStatePerRun()
+                || !environment.file.usesRunId()
                 || environment.getProfile().hasLatestOnlyCheck(check.experiment())) {
             return null;
         }
@@ -281,16 +269,14 @@ final class PhaseRunner {
         }
         // The failure that these runs must refute may be one that only a repeated check shows.
         Failure checkFailure = environment.failures.needsRefutation(attempt.experiment())
-                ? repeatCheck(executor.getCheckedRun().result().check())
+                ? repeatCheck(executor.getCheckedRun().check())
                 : null;
         if (checkFailure != null) {
             executor.setPreviousOutcome(run.withFailure(checkFailure));
             addRun(phase, run.withFailure(checkFailure), false);
             return false;
         }
-        if (driver.getDegradedRequestNumber() > earlierRequestCount) {
-            degradedRequestCount = Math.max(degradedRequestCount, driver.getRequestCount());
-        }
+
         if (expectedRuns.stream().anyMatch(run::isLike)) {
             return addRun(phase, run, true).isCounted();
         }
@@ -316,6 +302,8 @@ final class PhaseRunner {
                 .findFailure();
         if (failure != null) {
             requestLimit = driver.getRequestCount() - 1;
+            environment.addFact(
+                    new ProfileFact.RequestLimit(attempt.experiment().withoutFaults(), requestLimit));
             environment.failures.addFailure(
                     attempt.experiment().withoutFaults(),
                     failure,
@@ -357,45 +345,11 @@ final class PhaseRunner {
         if (failure != null
                 && (!lease.sandbox().isHealthy()
                         || !failure.getFailure().isFinal()
-                        || executor.executeSteps(new Step.AwaitRecovery(false)).failureEvent() != null)) {
-            acceptRepeatedFailure(phase, failure.run().maskVaryingIds(failedRun));
+                        || executor.executeSteps(new Step.AwaitRecovery()).failureEvent() != null)) {
+            environment.notices.add(RecoveryCheck.SEVERAL_REQUESTS_NOTICE);
+            accumulator.acceptFailure(phase, failure.run().maskVaryingIds(failedRun));
         }
         return failure != null;
-    }
-
-    /**
-     * Repeats the experiment on a new system until that has served {@code requestCount} requests. An open breaker then closes within the window, and
-     * an exhausted pool stays so. The latter decides the experiment, unless as many requests without faults have the same effect.
-     */
-    private void verifyRecovery(int requestCount)
-            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        Scenario scenario = createSeries(requestCount).appendSteps(new Step.AwaitRecovery(true));
-        History history = executor.executeScenario(scenario);
-        Event failure = history.failureEvent();
-        if (failure == null) {
-            return;
-        }
-        if (failure.kind() == History.EventKind.RUN) {
-            explainFailure(0, failure.run(), failure.earlierRequestCount());
-            executor.setPreviousOutcome(failure.run());
-            return;
-        }
-        Failure control = executor.executeScenario(scenario.removeAllFaults()).findFailure();
-        if (control == null) {
-            Observation run = history.streamRuns()
-                    .max(Comparator.comparingInt(other -> other.firedFaults().size()))
-                    .orElseThrow();
-            acceptRepeatedFailure(0, run.withLaterFailure(failure.run()));
-        } else {
-            environment.failures.addFailure(
-                    attempt.experiment().withoutFaults(), control, "only after earlier requests");
-        }
-    }
-
-    private void acceptRepeatedFailure(int phase, Observation run) {
-        environment.notices.add(
-                "some fault sets fail only once their faults have hit several requests to the same processes");
-        accumulator.acceptFailure(phase, run);
     }
 
     /**

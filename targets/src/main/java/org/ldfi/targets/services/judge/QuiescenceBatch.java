@@ -18,10 +18,10 @@ import org.ldfi.model.Request;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.services.checker.RepeatPolicy;
-import org.ldfi.targets.services.checker.RetryBudgets;
 import org.ldfi.targets.services.history.Failure;
 import org.ldfi.targets.services.history.FailureKind;
 import org.ldfi.targets.services.history.Observation;
+import org.ldfi.targets.services.judge.QuiescenceResult.CheckTimes;
 import org.ldfi.targets.services.process.ExclusiveLeaseRequiredException;
 import org.ldfi.targets.services.process.SandboxPool.Lease;
 import org.ldfi.targets.services.profile.OutdatedRunException;
@@ -70,6 +70,9 @@ final class QuiescenceBatch {
     /** Returns the result of each watch. With {@code isWholeSystem}, the instances that are declared stateless restart too. */
     List<QuiescenceResult> performWatches(boolean isWholeSystem)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        if (RecoveryCheck.accepts(watches.get(0).mode())) {
+            return performRecoveryCheck(isWholeSystem);
+        }
         for (int index = 0; index < watches.size(); index++) {
             try {
                 if (!executeRun(index, isWholeSystem)) {
@@ -83,7 +86,7 @@ final class QuiescenceBatch {
         }
         awaitWindow();
         sendFinalRequests();
-        if (environment.file.expectation().command() != null && environment.file.keepsStatePerRun()) {
+        if (environment.file.expectation().command() != null && environment.file.usesRunId()) {
             // The final requests may have committed what a run left. This repeat has the next of the doubling times,
             // so a check that fails it without faults keeps all its repeats in the window.
             repeatChecks(environment.file.timing().lateWindow().multipliedBy(2), true);
@@ -97,6 +100,17 @@ final class QuiescenceBatch {
         members.forEach(member -> results.set(
                 member.index(),
                 isMasked ? new QuiescenceResult.MaskedByCheck() : new QuiescenceResult.Passed(member.run())));
+        return results;
+    }
+
+    /** Such a watch shares its copy with no other. */
+    private List<QuiescenceResult> performRecoveryCheck(boolean isWholeSystem)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        RecoveryCheck check = new RecoveryCheck(watches.get(0), lease, gapIds);
+        results.set(0, check.performWatch(isWholeSystem));
+        if (results.get(0) instanceof QuiescenceResult.Failed failed && !check.isIsolated()) {
+            suspectRuns(1, failed.run());
+        }
         return results;
     }
 
@@ -129,10 +143,7 @@ final class QuiescenceBatch {
             }
         }
         Observation run = sendRequest(watch, executor, watch.mode());
-        if (watch.mode() == RunMode.REPEATED) {
-            results.set(index, judgeRepeats(watch, executor, run));
-            return false;
-        }
+
         if (run.failure() != null
                 && watch.mode() == RunMode.DELAYED
                 && environment.file.commands().reset() != null) {
@@ -152,7 +163,23 @@ final class QuiescenceBatch {
             boolean isLate = watch.mode() != RunMode.JUDGED
                     || !run.isFinalFailure()
                     || run.failure().isUntraced();
-            results.set(0, new QuiescenceResult.Failed(run, isLate, null));
+            boolean mayHaveExpired = watch.mode() == RunMode.HELD
+                    && !run.isFinalFailure()
+                    && run.failure().kind() == FailureKind.CHECK;
+            results.set(
+                    0,
+                    new QuiescenceResult.Failed(
+                            run,
+                            isLate,
+                            mayHaveExpired
+                                    ? new CheckTimes(
+                                            Duration.ZERO,
+                                            environment
+                                                    .file
+                                                    .timing()
+                                                    .lateWindow()
+                                                    .plusNanos(run.entry().endNanos()))
+                                    : null));
             return false;
         }
         if (run.failure() != null) {
@@ -160,56 +187,11 @@ final class QuiescenceBatch {
         }
         if (index == 0 ? watch.hasFiredFaults(run) : watch.passes().stream().anyMatch(run::isLike)) {
             members.add(new Member(
-                    index, watch, driver, run, executor.getCheckedRun().result().check()));
+                    index, watch, driver, run, executor.getCheckedRun().check()));
         } else {
             results.set(index, new QuiescenceResult.Deviated());
         }
         return true;
-    }
-
-    /** A failure of {@code run} counts unless as many requests also fail without faults, as under a rate limit, or without the delay. */
-    private QuiescenceResult judgeRepeats(QuiescenceCheck watch, ScenarioExecutor executor, Observation run)
-            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        Failure failure = run.failure();
-        if (failure == null) {
-            return new QuiescenceResult.Passed(run);
-        }
-        gapIds.add(environment.gaps.openPendingGap(
-                GapKind.INTERRUPTED_WINDOW, watch.attempt().experiment(), failure.reason(), 0));
-        Failure control = executor.executeScenario(
-                        watch.createIsolatedRun(RunMode.REPEATED).removeAllFaults())
-                .findFailure();
-        // The reason of a check may name the run that it has lost, as a store of the latest few does.
-        if (control != null
-                && (failure.isSameAs(control)
-                        || (failure.kind() == FailureKind.CHECK && control.kind() == FailureKind.CHECK))) {
-            environment.failures.addFailure(
-                    watch.attempt().experiment().withoutFaults(), control, "no fault was injected");
-        } else if (!watch.hasOtherCalls()
-                && RetryBudgets.mayBeSpent(run)
-                && isTransientBurstFailure(watch, executor, run)) {
-            environment.failures.addFailure(
-                    watch.attempt().experiment(),
-                    failure,
-                    "only after its faults had hit consecutive requests, as under a spent retry budget");
-        } else {
-            return new QuiescenceResult.Failed(run, true, null);
-        }
-        return new QuiescenceResult.Passed(watch.passes().get(0));
-    }
-
-    /** Returns whether the requests of {@code failedRun} also fail without its delay, and the system then recovers. */
-    private boolean isTransientBurstFailure(QuiescenceCheck watch, ScenarioExecutor executor, Observation failedRun)
-            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        try {
-            Observation burst = executor.executeScenario(watch.createIsolatedRun(RunMode.BURST))
-                    .getLastRun();
-            return RetryBudgets.isSpentAlike(failedRun, burst)
-                    && lease.sandbox().isHealthy()
-                    && executor.executeSteps(new Step.AwaitRecovery(true)).failureEvent() == null;
-        } finally {
-            lease.sandbox().markUnhealthy();
-        }
     }
 
     private static Observation sendRequest(QuiescenceCheck watch, ScenarioExecutor executor, RunMode mode)
@@ -315,8 +297,14 @@ final class QuiescenceBatch {
     private void repeatChecks(Duration checkedTime, boolean followsRequests)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         Map<Integer, Failure> failuresByIndex = new HashMap<>();
+        Duration age =
+                members.isEmpty() ? Duration.ZERO : members.get(0).check().getAge();
         for (Member member : members) {
-            if (environment.getProfile().mayHaveExpiredCheck(member.check().experiment(), checkedTime)) {
+            if (environment.getProfile().mayHaveExpiredCheck(member.check().experiment(), checkedTime)
+                    || member.watch()
+                            .attempt()
+                            .hasExpiredCheck(
+                                    member.watch().mode(), member.check().getAge())) {
                 continue;
             }
             Failure failure = followsRequests
@@ -335,7 +323,7 @@ final class QuiescenceBatch {
         for (Member member : List.copyOf(members)) {
             Failure failure = failuresByIndex.get(member.index());
             if (failure != null && isAlone) {
-                failGroup(member.run().withFailure(failure), checkedTime);
+                failGroup(member.run().withFailure(failure), new CheckTimes(checkedTime, age));
             } else if (failure != null) {
                 boolean isCausedByGroup = isIsolated || environment.file.keepsStatePerRun();
 
@@ -427,10 +415,10 @@ final class QuiescenceBatch {
                         watch.attempt(), watch.baseline(), lease, RunMode.JUDGED, awaitsReconnection, skippedRequests);
     }
 
-    private void failGroup(Observation run, @Nullable Duration checkLifetime) throws TargetException {
+    private void failGroup(Observation run, @Nullable CheckTimes checkTimes) throws TargetException {
         suspectRuns(watches.size(), run);
         if (isAlone) {
-            results.set(0, new QuiescenceResult.Failed(run, true, checkLifetime));
+            results.set(0, new QuiescenceResult.Failed(run, true, checkTimes));
         }
     }
 }

@@ -14,26 +14,31 @@ import org.ldfi.targets.services.scenario.Step;
  *
  * @param passes the runs of the attempt that have passed in {@code phase}
  * @param mode {@link RunMode#HELD} or {@link RunMode#DELAYED} if a window in which the faults last precedes that window.
- *     {@link RunMode#REPEATED} has only the first of them
- * @param hasOtherCalls whether delayed requests have made other calls than {@code passes}
+ *     The modes of a {@link RecoveryCheck} are followed by no window
  */
 record QuiescenceCheck(
-        ExperimentAttempt attempt,
-        Baseline baseline,
-        int phase,
-        List<Observation> passes,
-        RunMode mode,
-        boolean hasOtherCalls) {
+        ExperimentAttempt attempt, Baseline baseline, int phase, List<Observation> passes, RunMode mode) {
     FaultSet getFaults() {
         return attempt.experiment().faults();
     }
 
     QuiescenceCheck deferCheck() {
-        return new QuiescenceCheck(attempt.deferCheck(), baseline, phase, passes, mode, hasOtherCalls);
+        return new QuiescenceCheck(attempt.deferCheck(), baseline, phase, passes, mode);
     }
 
-    QuiescenceCheck withMode(RunMode newMode, boolean newHasOtherCalls) {
-        return new QuiescenceCheck(attempt, baseline, phase, passes, newMode, newHasOtherCalls);
+    QuiescenceCheck withMode(RunMode newMode) {
+        return new QuiescenceCheck(attempt, baseline, phase, passes, newMode);
+    }
+
+    /** Returns this watch without its faults. */
+    QuiescenceCheck createControl() {
+        return new QuiescenceCheck(
+                ExperimentAttempt.beginAttempt(
+                        attempt.environment(), attempt.experiment().withoutFaults()),
+                baseline,
+                phase,
+                List.of(phase == 0 ? baseline.getFirstRun() : baseline.getLastRun()),
+                mode);
     }
 
     /** Returns whether {@code run} has all the faults that fired in one of the passes. Callers may avoid an instance that has long been down. */

@@ -49,17 +49,17 @@ final class QuiescenceQueue {
     QuiescenceResult performWatch(QuiescenceCheck watch, Placement placement)
             throws TargetException, IOException, InterruptedException {
         Entry entry = new Entry(watch, placement);
-        QuiescenceResult result = awaitResultOrLeadership(entry);
+        // The search can use no other answer before that of its request without faults, so that watch waits for no
+        // leader.
+        boolean isControl = watch.getFaults().size() == 0;
+        QuiescenceResult result = isControl && placement.maxGroupSize() == 1 ? null : awaitResultOrLeadership(entry);
         if (result != null) {
             return result;
         }
         List<Entry> group = new ArrayList<>();
         List<QuiescenceResult> results = List.of();
         try {
-            // The search can use no other answer before that of its request without faults.
-            Priority priority = watch.getFaults().size() == 0
-                    ? Priority.CONTROL
-                    : watch.attempt().getPriority();
+            Priority priority = isControl ? Priority.CONTROL : watch.attempt().getPriority();
             results = environment.withLease(LeaseKind.WATCH, priority, lease -> {
                 if (group.isEmpty()) {
                     group.addAll(takeGroup(entry, 1 + environment.pool.countAvailableCopies()));
@@ -100,7 +100,7 @@ final class QuiescenceQueue {
             }
         }
         waitingEntries.removeAll(group);
-        leader = null;
+        leader = first.equals(leader) ? null : leader;
         notifyAll();
         return group;
     }

@@ -14,9 +14,12 @@ sealed interface QuiescenceResult {
      * The run failed while it had a new system to itself.
      *
      * @param isLate whether late work may be the cause, so that it does not contradict the earlier passes
-     * @param checkLifetime if its check began to fail in the window: how long after the run it last passed
+     * @param checkTimes set if only its check has failed, in a window or after one
      */
-    record Failed(Observation run, boolean isLate, @Nullable Duration checkLifetime) implements QuiescenceResult {}
+    record Failed(Observation run, boolean isLate, @Nullable CheckTimes checkTimes) implements QuiescenceResult {}
+
+    /** A check last passed {@code lifetime} after its run, and failed {@code failureAge} after its request began. */
+    record CheckTimes(Duration lifetime, Duration failureAge) {}
 
     /**
      * Something happened that any of {@code suspectCount} runs may have caused: a {@code failure}, or else a command.

@@ -29,6 +29,7 @@ final class RunAccumulator {
     private final RunClassifier classifier;
     private final RepeatPolicy policy;
     private final int passCount;
+    private final int cacheVersion;
     private @Nullable Decision decision;
     private int roundCount;
     private long firstRoundEndNanos;
@@ -47,6 +48,7 @@ final class RunAccumulator {
         this.classifier = new RunClassifier(attempt.cache().findExpectedFaults(experiment));
         this.policy = new RepeatPolicy(environment.time::getNanos, earlierFailureCount, hasVoidFailure);
         this.passCount = passCount;
+        this.cacheVersion = attempt.cache().version;
         this.sampledCalls = attempt.cache().sampledCalls;
         if (baseline.isRandom()) {
             // The first request after a start is a phase of its own.
@@ -60,7 +62,7 @@ final class RunAccumulator {
         if (isVerified && run.failure() == null && run.slowPath() == null) {
             sampledCalls.learnCalls(List.of(firstPassesByPhase.computeIfAbsent(phase, key -> run), run));
         }
-        environment.failures.addSample(experiment, sample);
+        environment.failures.addSample(cacheVersion, experiment, sample);
         decision = policy.decideAfterRun(createPlan());
         return sample;
     }

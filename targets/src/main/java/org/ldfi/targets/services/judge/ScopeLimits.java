@@ -43,6 +43,11 @@ final class ScopeLimits {
                     "state-changes",
                     "whether a later change of state is progress or a defect: only expect.command decides that");
         }
+        if (file.expectation().command() != null && !file.usesRunId()) {
+            addLimit(
+                    "unkeyed-check",
+                    "what later requests commit of a faulted one: expect.command is repeated after them only with ${run_id} in the request");
+        }
         if (hasProxiedCheck) {
             addLimit(
                     "calls-during-check",
@@ -64,6 +69,13 @@ final class ScopeLimits {
                             "rare failures and calls: each passing set ran at least %s, which may miss those in under %.0f%% of its runs (95%% confidence)",
                             passCount == 1 ? "once" : passCount + " times",
                             100 * RepeatPolicy.computeMissedRate(passCount)));
+        }
+        if (faults.faults().stream()
+                .anyMatch(fault -> fault.kind().isCrash()
+                        && file.getService(fault.getRealService()).start() == null)) {
+            addLimit(
+                    "crashed-memory",
+                    "the memory that an instance loses in a crash, unless its service has a 'start' command of its own");
         }
         if (!file.timing().lateWindow().isZero()) {
             addLimit(

@@ -4,9 +4,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
@@ -20,6 +24,7 @@ import org.ldfi.targets.services.naming.ServiceNaming;
 import org.ldfi.targets.services.process.Deployment.Instance;
 import org.ldfi.targets.services.proxy.Proxies;
 import org.ldfi.targets.services.proxy.Route;
+import org.ldfi.targets.services.proxy.Run;
 import org.ldfi.targets.services.proxy.RunRegistry;
 import org.ldfi.targets.services.proxy.TlsIdentity;
 import org.ldfi.targets.state.OutsideFiles;
@@ -40,6 +45,11 @@ public final class Sandbox implements AutoCloseable {
     private final Proxies proxies;
     private final IdleWatch idleWatch;
     private final SandboxTimes times = new SandboxTimes();
+    private final ResetState resets = new ResetState();
+    /** The runs whose hung connections may still be open. */
+    private final Queue<Run> hungRuns = new ConcurrentLinkedQueue<>();
+
+    private final Queue<String> unreportedExits = new ConcurrentLinkedQueue<>();
     private final Deployment deployment;
 
     /** Held while the system's own {@code start} command may have services running. */
@@ -55,6 +65,9 @@ public final class Sandbox implements AutoCloseable {
     private boolean needsPrepare;
     private volatile boolean isHealthy;
     private volatile boolean isUnused;
+    /** Whether the latest start has succeeded, and no failure of a process has been reported since. */
+    private volatile boolean isWatchingExits;
+
     private volatile int startGeneration;
     private volatile long readyNanos;
 
@@ -110,6 +123,7 @@ public final class Sandbox implements AutoCloseable {
         if (isUnused && isHealthy()) {
             return collectNames(listRestartableInstances());
         }
+        recordUnreportedExit();
         if (outsideFiles.isHiddenAtEveryStart()) {
             if (!outsideFiles.hasStarted()) {
                 // An overlay would discard what the first start builds.
@@ -130,6 +144,7 @@ public final class Sandbox implements AutoCloseable {
     /** As {@link #restartSystem}, in a new overlay that hides {@code hiddenPaths}. If there can be none, the system keeps running. */
     public Overlay restartInOverlay(Set<Path> hiddenPaths) throws IOException, InterruptedException {
         Overlay overlay = processes.createOverlay(outsideFiles.createLayout(hiddenPaths));
+        recordUnreportedExit();
         isHealthy = false;
         processes.enterOverlay(overlay);
         // The command may have created a hidden file.
@@ -184,13 +199,69 @@ public final class Sandbox implements AutoCloseable {
                 || !readScratch().isEmpty()) {
             return restartSystem();
         }
-        isHealthy = false;
+        restartAlone(instances);
+        return collectNames(instances);
+    }
 
+    /**
+     * Restarts {@code instances}. All other processes, and the scratch directory, stay as they are.
+     *
+     * @throws InputException if one of them does not start
+     */
+    public void restartAlone(List<Instance> instances) throws IOException, InterruptedException {
+        recordUnreportedExit();
+        isHealthy = false;
+        instances.forEach(instance -> setListening(instance, false));
         processes.stopInstances(instances);
         processes.awaitClosedPorts(instances);
         startInstances(instances, false);
+    }
 
-        return collectNames(instances);
+    /** Describes a process that has failed, or returns null. The caller must judge that failure. */
+    public @Nullable String reportProcessFailure() throws IOException {
+        String failure = processes.findProcessFailure();
+        if (failure != null) {
+            isWatchingExits = false;
+        }
+        return failure;
+    }
+
+    /** Must precede each stop of processes, which erases their failures. */
+    private void recordUnreportedExit() throws IOException {
+        String failure = isWatchingExits && registry.hasServedFaults() ? processes.findProcessFailure() : null;
+        isWatchingExits = false;
+        if (failure != null) {
+            unreportedExits.add(failure);
+        }
+    }
+
+    /** Describes the processes that had failed after faults, unnoticed, at a stop or a restart since the last poll. */
+    public List<String> pollUnreportedExits() {
+        return Stream.generate(unreportedExits::poll)
+                .takeWhile(Objects::nonNull)
+                .toList();
+    }
+
+    /** Runs the {@code reset} command, unless fewer than {@code interval} requests have followed its latest execution. */
+    public void runReset(int interval) throws IOException, InterruptedException {
+        if (file.commands().reset() != null && resets.needsReset(interval)) {
+            processes.runCommand("reset", file.commands().reset());
+            resets.recordReset();
+        }
+    }
+
+    public ResetState getResets() {
+        return resets;
+    }
+
+    /** Applies {@link Run#keepHungConnections} to {@code run}, until {@link #closeHungConnections}. */
+    public void keepHungConnections(Run run, boolean includesTcp) {
+        run.keepHungConnections(includesTcp);
+        hungRuns.add(run);
+    }
+
+    public void closeHungConnections() {
+        Stream.generate(hungRuns::poll).takeWhile(Objects::nonNull).forEach(Run::closeHungConnections);
     }
 
     /** Returns whether {@code prepare} writes to the scratch directory, so that every start needs it again. */
@@ -205,6 +276,7 @@ public final class Sandbox implements AutoCloseable {
 
     /** Stops the processes until the next restart. The proxies keep their ports. */
     void stopServices() throws IOException, InterruptedException {
+        recordUnreportedExit();
         isHealthy = false;
         processes.stopSystem();
     }
@@ -326,7 +398,9 @@ public final class Sandbox implements AutoCloseable {
             idleWatch.endActivity();
         }
         discardIdleMessages();
+        resets.recordStart();
         hasStarted.set(true);
+        isWatchingExits = true;
         isHealthy = true;
     }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.ldfi.model.CoverageGap;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.RunNotes;
 import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.services.history.CausedMessages;
 import org.ldfi.targets.services.naming.CallNames;
@@ -35,15 +36,31 @@ public final class BackgroundCommands {
     /** A poll with a random id must come three times, so a watch lasts up to this many periods while unknown commands arrive. */
     private static final int MAX_PERIOD_COUNT = 4;
 
+    /** A broker may test a new connection once, after 2 s. */
+    private static final Duration MIN_START_WATCH_TIME = INTERVAL.multipliedBy(3);
+    /** Covers the variation in the time of a start's last message. */
+    private static final Duration START_MARGIN = Duration.ofSeconds(1);
+
     private final CallNames names;
+    private final Invalidations invalidations;
+    private final Set<String> notices;
     private final Set<String> endlessNames = ConcurrentHashMap.newKeySet();
     private final Map<Experiment, Map<String, Integer>> causedCountsByRequest = new ConcurrentHashMap<>();
     private final AtomicBoolean hasWatched = new AtomicBoolean();
     /** Whether a watch has lasted its whole time, and so has shown all that another would. */
     private volatile boolean hasCompleteWatch;
 
-    public BackgroundCommands(CallNames names) {
+    private volatile Duration startTime = Duration.ZERO;
+
+    public BackgroundCommands(CallNames names, Invalidations invalidations, Set<String> notices) {
         this.names = names;
+        this.invalidations = invalidations;
+        this.notices = notices;
+    }
+
+    /** Returns how long after its instances are ready a system has sent the messages that it does not repeat. */
+    public Duration getStartTime() {
+        return startTime;
     }
 
     /** Returns how many of the pings, session settings and polls with each text the request of {@code experiment} causes. */
@@ -66,7 +83,7 @@ public final class BackgroundCommands {
     /** Finds the frequent polls of {@code sandbox}, which has served no request, unless an earlier call has. */
     public void watchFirstCopy(Sandbox sandbox) throws InterruptedException {
         if (!hasWatched.getAndSet(true)) {
-            watchCopy(sandbox, INTERVAL, "");
+            watchCopy(sandbox, sandbox.getRegistry().hasOpaqueConnection() ? MIN_START_WATCH_TIME : INTERVAL, "");
             // The messages of a call count only once it has proved to be standing.
             if (names.traffic.hasStandingCalls()) {
                 watchCopy(sandbox, INTERVAL, "");
@@ -78,9 +95,13 @@ public final class BackgroundCommands {
     public void watchIdleCopy(Sandbox sandbox, LateCall command, Duration window)
             throws IOException, InterruptedException {
         if (!hasCompleteWatch) {
+            Duration earlierStartTime = startTime;
             sandbox.restartSystem();
             if (!watchCopy(sandbox, Collections.max(List.of(window, MIN_WATCH_TIME)), command.callName())) {
                 hasCompleteWatch = true;
+            }
+            if (startTime.compareTo(earlierStartTime) > 0) {
+                invalidations.invalidateAttempts();
             }
         }
     }
@@ -133,6 +154,26 @@ public final class BackgroundCommands {
             learnedNames = elapsedMs == 0 ? Set.of() : names.traffic.learnBackground(commands);
             learnedNames.forEach(names::markBackground);
         }
+        if (!learnedNames.contains(callName) && maxPeriod.compareTo(MIN_START_WATCH_TIME) >= 0) {
+            learnStartTime(sandbox, commands, Collections.min(List.of(maxPeriod, MIN_WATCH_TIME)));
+        }
         return learnedNames.contains(callName);
+    }
+
+    /** The {@code commands} of the idle {@code sandbox} that are no polls belong to its start, if they all came within {@code maxStartTime}. */
+    private void learnStartTime(Sandbox sandbox, List<IdleCommand> commands, Duration maxStartTime) {
+        IdleCommand last = commands.stream()
+                .filter(command -> !names.traffic.areBackground(List.of(command)))
+                .max(Comparator.comparingLong(IdleCommand::lastNanos))
+                .orElse(null);
+        if (last == null) {
+            return;
+        }
+        Duration age = sandbox.getAge().minus(sandbox.getTime().measureTimeSince(last.lastNanos()));
+        if (age.compareTo(maxStartTime) <= 0 && age.compareTo(startTime) > 0) {
+            startTime = age.plus(START_MARGIN);
+            notices.add(RunNotes.UNTESTED_PREFIX + "the " + last.content().callName()
+                    + " messages that follow each start (runs waited for them)");
+        }
     }
 }

@@ -33,6 +33,9 @@ public final class FailureLog {
     private final CoverageGaps gaps;
     private final Map<Experiment, Entry> entriesByExperiment = new LinkedHashMap<>();
 
+    /** The reasons of the failing answers of this process. One may combine an exit with another failure. */
+    private final Set<String> answeredReasons = new HashSet<>();
+
     private static final class Entry {
         String reason = "";
         String explanation = "";
@@ -74,6 +77,19 @@ public final class FailureLog {
             addRunFailure(experiment, failure, sample.discardReason());
         } else if (entry != null && sample.isCounted()) {
             entry.passCountSinceFailure++;
+        }
+    }
+
+    /** As {@link #addSample(Experiment, Sample)}, for an attempt with {@code version}. No number of passes refutes an exit, unless ldfi itself has stalled. */
+    public synchronized void addSample(int version, Experiment experiment, Sample sample) {
+        addSample(experiment, sample);
+        Failure failure = sample.run().failure();
+        if (failure != null
+                && failure.isExit()
+                && !sample.isCounted()
+                && sample.discardReason() != DiscardReason.STALL
+                && experiment.faults().size() > 0) {
+            addUnattributedExit(version, failure);
         }
     }
 
@@ -148,18 +164,28 @@ public final class FailureLog {
 
     /** Records an {@code exit} that any of several attempts with {@code version} may have caused. It is a gap until the failure of one experiment equals it. */
     public synchronized void addUnattributedExit(int version, Failure exit) {
-        if (entriesByExperiment.entrySet().stream()
-                .noneMatch(item -> item.getKey().faults().size() > 0
-                        && item.getValue().unexplainedCount > 0
-                        && item.getValue().reason.equals(exit.reason()))) {
+        if (answeredReasons.stream().noneMatch(reason -> reason.contains(exit.reason()))
+                && entriesByExperiment.entrySet().stream()
+                        .noneMatch(item -> item.getKey().faults().size() > 0
+                                && item.getValue().unexplainedCount > 0
+                                && item.getValue().reason.equals(exit.reason()))) {
             gaps.openGap(version, createExitGap(exit.reason()));
         }
+    }
+
+    /** Records that the answer to {@code experiment} is {@code failure}, which explains each exit that it names. */
+    public synchronized void addFinding(Experiment experiment, Failure failure) {
+        answeredReasons.add(failure.reason());
+        gaps.closeByFinding(
+                opened -> GapKind.UNATTRIBUTED_EXIT.isKindOf(opened.gap())
+                        && failure.reason().contains(opened.gap().subject()),
+                ExperimentKey.of(experiment));
     }
 
     private static CoverageGap createExitGap(String reason) {
         return GapKind.UNATTRIBUTED_EXIT.createGap(
                 reason,
-                reason + " after runs of several fault sets, and no set caused that alone",
+                reason + " after runs with faults, and no set caused that again",
                 "Correct that service, or remove 'stateless', so that each set gets new processes");
     }
 

@@ -17,7 +17,11 @@ public sealed interface ProfileFact
                 ProfileFact.CheckFailedOnRepeat,
                 ProfileFact.CumulativeCheck,
                 ProfileFact.LatestOnlyCheck,
-                ProfileFact.CheckLifetime {
+                ProfileFact.CheckLifetime,
+                ProfileFact.CheckExpiry,
+                ProfileFact.ResetInterval,
+                ProfileFact.RequestLimit,
+                ProfileFact.FailingRestart {
     /** A request without faults has failed after runs with faults. */
     record BrokenRequest() implements ProfileFact {}
 
@@ -38,4 +42,16 @@ public sealed interface ProfileFact
 
     /** The check of {@code faultFree} last passed {@code lifetime} after its run, and then began to fail. */
     record CheckLifetime(Experiment faultFree, Duration lifetime) implements ProfileFact {}
+
+    /** The check of {@code faultFree} fails at {@code age} since its request began. A slow or held run reaches that age sooner in its window. */
+    record CheckExpiry(Experiment faultFree, Duration age) implements ProfileFact {}
+
+    /** At most {@code requestCount} consecutive requests like {@code faultFree} pass after one execution of {@code reset}. */
+    record ResetInterval(Experiment faultFree, int requestCount) implements ProfileFact {}
+
+    /** A new system is known to serve only {@code requestCount} consecutive requests like {@code faultFree}, as under a rate limit. */
+    record RequestLimit(Experiment faultFree, int requestCount) implements ProfileFact {}
+
+    /** Even without faults, {@code instance} starts again only with the whole system. */
+    record FailingRestart(String instance) implements ProfileFact {}
 }

@@ -1,6 +1,7 @@
 package org.ldfi.targets.services.profile;
 
 import java.time.Duration;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -61,6 +62,33 @@ public record SystemProfile(Set<ProfileFact> facts) {
                 .filter(fact -> fact.faultFree().equals(faultFree))
                 .map(ProfileFact.CheckLifetime::lifetime)
                 .anyMatch(lifetime -> checkedTime.compareTo(lifetime.minus(lifetime.dividedBy(4))) >= 0);
+    }
+
+    /** Returns whether the check of a run without faults fails at {@code age} since its request began. The margin covers the variation of a timer. */
+    public boolean hasExpiredCheck(Experiment experiment, Duration age) {
+        return streamFacts(ProfileFact.CheckExpiry.class)
+                .filter(fact -> fact.faultFree().equals(experiment.withoutFaults()))
+                .anyMatch(fact -> age.compareTo(fact.age().minus(fact.age().dividedBy(20))) >= 0);
+    }
+
+    /** Returns nothing until the request of {@code experiment} has been sent without {@code reset}. */
+    public OptionalInt findResetInterval(Experiment experiment) {
+        return streamFacts(ProfileFact.ResetInterval.class)
+                .filter(fact -> fact.faultFree().equals(experiment.withoutFaults()))
+                .mapToInt(ProfileFact.ResetInterval::requestCount)
+                .min();
+    }
+
+    public int getRequestLimit(Experiment experiment) {
+        return streamFacts(ProfileFact.RequestLimit.class)
+                .filter(fact -> fact.faultFree().equals(experiment.withoutFaults()))
+                .mapToInt(ProfileFact.RequestLimit::requestCount)
+                .min()
+                .orElse(Integer.MAX_VALUE);
+    }
+
+    public boolean hasFailingRestart(String instance) {
+        return facts.contains(new ProfileFact.FailingRestart(instance));
     }
 
     private <T extends ProfileFact> Stream<T> streamFacts(Class<T> type) {

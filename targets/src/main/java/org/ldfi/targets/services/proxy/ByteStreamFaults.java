@@ -106,6 +106,15 @@ final class ByteStreamFaults extends ConnectionFaults {
         return earlierReplyCount > 0 && Objects.equals(run, attemptRun);
     }
 
+    @Override
+    boolean awaitsPromptReply(Attempt attempt) {
+        return !isOpaque()
+                && !isStreaming
+                && !isPolled(attempt)
+                && awaitingCommand != null
+                && !BLOCKING_COMMAND.matcher(awaitingCommand.name()).matches();
+    }
+
     private int readCommands(ByteBuf bytes, @Nullable Run run) {
         int startIndex = 0;
         while (framer.getDialect() != Dialect.UNKNOWN && framer.readMessage(bytes)) {

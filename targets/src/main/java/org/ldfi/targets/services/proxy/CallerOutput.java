@@ -48,7 +48,7 @@ final class CallerOutput {
 
     void discardOutput(Run run) {
         silencingRun = run;
-        closeWithRun(run);
+        run.addHungConnectionCloser(() -> Channels.closeAbruptly(caller));
     }
 
     /** Holds back all output until {@link #releaseHeld}. */
@@ -93,7 +93,8 @@ final class CallerOutput {
     void endConnection(Run run, Injection.Action action) {
         caller.flush();
         if (!lastWrite.isDone()) {
-            discardOutput(run);
+            silencingRun = run;
+            closeWithRun(run);
         }
         lastWrite.addListener(sent -> instance.endConnection(run, action, caller));
     }

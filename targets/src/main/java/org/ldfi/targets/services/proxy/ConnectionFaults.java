@@ -44,6 +44,8 @@ abstract class ConnectionFaults implements Tunnel.Filter {
     private boolean dropsCallerBytes;
     private boolean isEnding;
     private @Nullable Attempt droppedAttempt;
+    /** The run that leaves this connection open and silent. The next command of the caller resets it, as a peer without its state does. */
+    private @Nullable Run hungRun;
 
     /** The caller's instance, or an empty string; null until its lookup has begun. */
     private @Nullable CompletableFuture<String> callerInstance;
@@ -80,6 +82,10 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         String name = instance.route.instance();
         isReadingCaller = isFromCaller;
         hasFilledBuffer = !bytes.isWritable();
+        if (isFromCaller && hungRun != null && !hungRun.equals(run)) {
+            Channels.closeAbruptly(caller);
+            return 0;
+        }
         if (run != null && !isSilenced && run.plan.faults().contains(new Fault(FaultKind.HANG, name))) {
             discardMessages(run, true);
             // A caller may not get past its handshake, so any bytes count as the attempt that the hang met.
@@ -101,6 +107,11 @@ abstract class ConnectionFaults implements Tunnel.Filter {
 
     /** Returns whether a command that precedes the one with a fault of {@code run} still awaits its reply. */
     boolean awaitsEarlierReply(@Nullable Run run) {
+        return false;
+    }
+
+    /** Returns whether {@code attempt} is a command that its instance answers at once, so that its caller can have a timeout for it. */
+    boolean awaitsPromptReply(Attempt attempt) {
         return false;
     }
 
@@ -286,6 +297,9 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         Injection.Action action = attempt.injection.action();
         if (action.isDrop() || action == Injection.Action.STALL_RESPONSE) {
             droppedAttempt = attempt;
+            if (isRequest && !hasSubscribed && awaitsPromptReply(attempt) && attempt.run.keepsTcpConnections()) {
+                hungRun = attempt.run;
+            }
             discardMessages(attempt.run, action == Injection.Action.DROP_REQUEST);
             return isRequest && !dropsCallerBytes;
         }
@@ -308,7 +322,9 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         instance.hasLostConnection = true;
         dropsCallerBytes = includesCallerBytes;
         Runnable closer = () -> Channels.closeAbruptly(caller);
-        if (instance.route.protocol() == Protocol.TCP) {
+        if (hungRun != null) {
+            run.addHungConnectionCloser(closer);
+        } else if (instance.route.protocol() == Protocol.TCP) {
             run.addTcpConnectionCloser(closer);
         } else {
             run.addConnectionCloser(closer);

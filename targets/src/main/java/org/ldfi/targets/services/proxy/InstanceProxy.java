@@ -172,6 +172,10 @@ final class InstanceProxy {
         return applyState();
     }
 
+    boolean hasOpaqueConnection() {
+        return route.protocol() == Protocol.TCP && !isDatabase && standingConnections.hasOpenConnection();
+    }
+
     /** Ends the connection of {@code caller}, which has no whole response, by a reset or by a crash for {@code run}. */
     void endConnection(Run run, Injection.Action action, Channel caller) {
         Channel connection = caller instanceof Http2StreamChannel ? caller.parent() : caller;

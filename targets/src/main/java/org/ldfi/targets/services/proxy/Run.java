@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.Results;
 import org.ldfi.targets.time.TimeSource;
 
@@ -46,11 +47,14 @@ public final class Run {
     private final Set<String> crashedInstances = new HashSet<>();
     private final List<Runnable> connectionClosers = new ArrayList<>();
     private final List<Runnable> tcpConnectionClosers = new ArrayList<>();
+    private final List<Runnable> hungConnectionClosers = new ArrayList<>();
     private final List<Long> eventNanos = new ArrayList<>();
     private final List<ExemptArrival> exemptArrivals = new ArrayList<>();
     private final Map<String, Integer> causedCountsByText = new HashMap<>();
     private long lastEventNanos;
     private long stepStartNanos;
+    private boolean keepsHungConnections;
+    private boolean keepsTcpConnections;
 
     /** Whether the latest step reached its proxy late, or null if it has not reached it. */
     private @Nullable Boolean isStepLate;
@@ -281,9 +285,35 @@ public final class Run {
         tcpConnectionClosers.add(closer);
     }
 
+    /**
+     * Leaves the connections open on which a caller awaits a dropped message, as a network does, until {@link #closeHungConnections}. The end
+     * of a hang or a partition still closes them, since it would deliver or refuse that message.
+     */
+    public synchronized void keepHungConnections(boolean includesTcp) {
+        keepsHungConnections = plan.faults().faults().stream()
+                .noneMatch(fault -> fault.kind() == FaultKind.HANG || fault.kind() == FaultKind.PARTITION);
+        keepsTcpConnections = keepsHungConnections && includesTcp;
+    }
+
+    /** Adds the {@code closer} of a connection on which a caller awaits a dropped message. */
+    synchronized void addHungConnectionCloser(Runnable closer) {
+        (keepsHungConnections ? hungConnectionClosers : connectionClosers).add(closer);
+    }
+
+    synchronized boolean keepsTcpConnections() {
+        return keepsTcpConnections;
+    }
+
+    public void closeHungConnections() {
+        takeClosers(hungConnectionClosers).forEach(Runnable::run);
+    }
+
     /** Returns the closers of plain TCP connections, or of the others, that were added since the last call. */
-    synchronized List<Runnable> takeConnectionClosers(boolean isTcp) {
-        List<Runnable> pendingClosers = isTcp ? tcpConnectionClosers : connectionClosers;
+    List<Runnable> takeConnectionClosers(boolean isTcp) {
+        return takeClosers(isTcp ? tcpConnectionClosers : connectionClosers);
+    }
+
+    private synchronized List<Runnable> takeClosers(List<Runnable> pendingClosers) {
         List<Runnable> closers = List.copyOf(pendingClosers);
         pendingClosers.clear();
         return closers;

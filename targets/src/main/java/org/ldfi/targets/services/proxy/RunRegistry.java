@@ -81,6 +81,11 @@ public final class RunRegistry {
                 || hasUntracedMessages();
     }
 
+    /** Returns whether a caller holds a connection to a plain TCP service whose protocol is unknown. */
+    public boolean hasOpaqueConnection() {
+        return instances.stream().anyMatch(InstanceProxy::hasOpaqueConnection);
+    }
+
     /** Returns whether the system has a plain TCP service, a WebSocket or a call that may be standing, whose messages carry no trace id. */
     public boolean hasUntracedMessages() {
         return instances.stream()

@@ -28,6 +28,7 @@ import org.ldfi.targets.services.process.Sandbox;
 import org.ldfi.targets.services.profile.OutdatedRunException;
 import org.ldfi.targets.services.profile.SystemProfile;
 import org.ldfi.targets.services.run.StepClient.Response;
+import org.ldfi.targets.time.TimeSource;
 
 /** Runs and repeats {@code expect.command}, and keeps what runs without faults have shown about it. Thread-safe. */
 public final class CheckRunner {
@@ -59,6 +60,8 @@ public final class CheckRunner {
     /**
      * What the command needs to check one run.
      *
+     * @param startNanos the value of {@link TimeSource#getNanos} when the request began
+     * @param resetCount the executions of {@code reset} up to the run
      * @param callNamesByExecution receives the calls without trace context that arrive during each execution of the command
      */
     public record Check(
@@ -67,9 +70,30 @@ public final class CheckRunner {
             String runId,
             Response response,
             boolean isFirstRequest,
+            long startNanos,
+            int resetCount,
             List<Set<String>> callNamesByExecution) {
-        Check(Sandbox sandbox, Experiment experiment, String runId, Response response, boolean isFirstRequest) {
-            this(sandbox, experiment, runId, response, isFirstRequest, new ArrayList<>());
+        Check(
+                Sandbox sandbox,
+                Experiment experiment,
+                String runId,
+                Response response,
+                boolean isFirstRequest,
+                long startNanos) {
+            this(
+                    sandbox,
+                    experiment,
+                    runId,
+                    response,
+                    isFirstRequest,
+                    startNanos,
+                    sandbox.getResets().getResetCount(),
+                    new ArrayList<>());
+        }
+
+        /** Returns the time since the request began. */
+        public Duration getAge() {
+            return sandbox.getTime().measureTimeSince(startNanos);
         }
 
         /** Returns the calls that may be late work. Only one that came in each of several executions is known to be the command's own. */
@@ -121,17 +145,24 @@ public final class CheckRunner {
                 || !profileSupplier.get().hasCumulativeCheck(faultFree)) {
             return failure;
         }
-        return runCommand(new Check(check.sandbox(), faultFree, check.runId(), control, false), true) == null
+        return runCommand(
+                                new Check(
+                                        check.sandbox(), faultFree, check.runId(), control, false, check.startNanos()),
+                                true)
+                        == null
                 ? failure
                 : null;
     }
 
     /**
-     * As {@link #runCheck}, after later requests. They may have completed what a successful response only announced, so that the state
+     * As {@link #runCheck}, after later requests, unless {@code reset} has run since. They may have completed what a successful response only announced, so that the state
      * now passes with the response to no faults. Only a change of the status to 202 tells that from the commit of a declined request; otherwise it is a gap.
      */
     public @Nullable Failure repeatCheck(ExperimentAttempt attempt, Check check)
             throws IOException, InterruptedException {
+        if (check.resetCount() != check.sandbox().getResets().getResetCount()) {
+            return null;
+        }
         Failure failure = runCheck(check);
         Experiment faultFree = check.experiment().withoutFaults();
         Response response = check.response();
@@ -143,12 +174,16 @@ public final class CheckRunner {
                 || response.status() / 100 != 2
                 || (response.status() == control.status()
                         && MessageMasks.maskBody(response.body()).equals(MessageMasks.maskBody(control.body())))
-                || runCommand(new Check(check.sandbox(), faultFree, check.runId(), control, false), true) != null) {
+                || runCommand(
+                                new Check(
+                                        check.sandbox(), faultFree, check.runId(), control, false, check.startNanos()),
+                                true)
+                        != null) {
             return failure;
         }
         // A check that also passes for an unused run id shows no completed work.
         Check unusedCheck =
-                new Check(check.sandbox(), faultFree, UUID.randomUUID().toString(), control, false);
+                new Check(check.sandbox(), faultFree, UUID.randomUUID().toString(), control, false, check.startNanos());
         if (response.status() != HttpURLConnection.HTTP_ACCEPTED
                 || control.status() == response.status()
                 || runCommand(unusedCheck, true) == null) {

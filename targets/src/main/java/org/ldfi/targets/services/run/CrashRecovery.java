@@ -109,7 +109,7 @@ public final class CrashRecovery {
         List<Instance> exited = sandbox.getDeployment().instances().stream()
                 .filter(instance -> !restartedNames.contains(instance.name()) && hasExited(sandbox, instance))
                 .toList();
-        if (exited.isEmpty() || sandbox.getProcesses().findProcessFailure() == null) {
+        if (exited.isEmpty() || sandbox.reportProcessFailure() == null) {
             return;
         }
         exited.forEach(instance -> restartedNames.add(instance.name()));

@@ -55,6 +55,7 @@ public final class RunExecutor {
     private static final int MAX_LISTED_CALL_COUNT = 5;
 
     public final CheckRunner checks;
+    public final RunSettler settler;
     public final CrashRecovery crashRecovery = new CrashRecovery();
 
     private final ServicesFile file;
@@ -63,7 +64,7 @@ public final class RunExecutor {
     private final Set<Sandbox> copiesWithFailureAfterPause = ConcurrentHashMap.newKeySet();
     private final SettleTimes settleTimes;
     private final OutcomeCheck check;
-    private final RunSettler settler;
+
     private final UntracedCalls untraced;
     private final BackgroundCommands backgroundCommands;
     private final Set<String> httpServices = ConcurrentHashMap.newKeySet();
@@ -76,6 +77,7 @@ public final class RunExecutor {
             List<Response> responses,
             @Nullable Failure failure,
             RunRecord record,
+            long startTimeNanos,
             long durationNanos,
             boolean hasStall,
             int requestCount) {
@@ -125,20 +127,14 @@ public final class RunExecutor {
         boolean isFirstRequest = sandbox.beginRun();
         try {
             try {
-                sandbox.getProcesses().runCommand("reset", file.commands().reset());
+                sandbox.runReset(attempt.resetInterval());
                 settleTimes.pollStaleCall(registry);
                 run = registry.beginRun(
                         new RunPlan(faults, lease.isExclusive(), backgroundCommands.getCausedCounts(experiment)));
-                if (mode == RunMode.DELAYED || mode == RunMode.REPEATED) {
-                    attempt.awaitTime(file.timing().lateWindow());
-                }
+                prepareRequest(attempt, sandbox, run, mode);
                 transcript = sendSteps(sandbox, experiment, run, mode, attempt.environment().clock, 1);
                 recordBaselineCalls(attempt, experiment, mode, transcript);
                 if (mode == RunMode.REPEATED) {
-                    // No window follows these requests, and their late work must not meet another run.
-                    sandbox.markUnhealthy();
-                }
-                if (mode.repeatsRequest()) {
                     repeats = repeatSteps(attempt, sandbox, experiment, transcript);
                     transcript = repeats.get(repeats.size() - 1);
                 } else if (mode == RunMode.HELD && transcript.failure() == null) {
@@ -165,8 +161,9 @@ public final class RunExecutor {
                     mode == RunMode.RECOVERING ? attempt.experiment() : experiment,
                     transcript.runId(),
                     transcript.getLastResponse(),
-                    isFirstRequest);
-            if (hasFirstCheck(attempt, faults, mode) && needsCheck(failure, transcript, faults)) {
+                    isFirstRequest,
+                    transcript.startTimeNanos());
+            if (hasFirstCheck(attempt, faults, mode, runCheck) && needsCheck(failure, transcript, faults)) {
                 checkFailure = runFirstCheck(runCheck, mode);
             }
             Failure exit = checkFailure == null ? null : findUntracedFailure(lease, null, List.of());
@@ -184,7 +181,10 @@ public final class RunExecutor {
                 registry.removeRun(run);
             }
         }
-        RunResult violation = failure == null ? checkRepeats(attempt, runCheck, repeats) : null;
+        List<RunResult> results = repeats.stream()
+                .map(repeat -> createResult(sandbox, experiment, repeat))
+                .toList();
+        RunResult violation = failure == null ? checkRepeats(attempt, results) : null;
         if (violation != null) {
             return violation;
         } else if (failure != null) {
@@ -201,7 +201,25 @@ public final class RunExecutor {
         return new RunResult(
                 createObservation(transcript, faults, failure),
                 runCheck,
-                Objects.equals(failure, transcript.failure()));
+                Objects.equals(failure, transcript.failure()),
+                results.subList(0, Math.max(0, results.size() - 1)));
+    }
+
+    private void prepareRequest(ExperimentAttempt attempt, Sandbox sandbox, Run run, RunMode mode)
+            throws TargetException, InterruptedException {
+        if (mode.keepsHungConnections()) {
+            // The check may use the same connection to a database as the request.
+            sandbox.keepHungConnections(run, !checks.usesTcpProxy());
+        } else if (mode == RunMode.DELAYED || mode == RunMode.REPEATED) {
+            attempt.awaitTime(file.timing().lateWindow());
+        }
+    }
+
+    private RunResult createResult(Sandbox sandbox, Experiment experiment, Transcript repeat) {
+        Check repeatCheck = new Check(
+                sandbox, experiment, repeat.runId(), repeat.getLastResponse(), false, repeat.startTimeNanos());
+        return new RunResult(
+                createObservation(repeat, experiment.faults(), repeat.failure()), repeatCheck, true, List.of());
     }
 
     /** Returns how the ended {@code run} fails before its check, or null. */
@@ -250,28 +268,25 @@ public final class RunExecutor {
     }
 
     /** Returns the first of {@code repeats} whose check fails, or null. The checks follow all requests, since they may need a crashed instance. */
-    private @Nullable RunResult checkRepeats(ExperimentAttempt attempt, Check lastCheck, List<Transcript> repeats)
+    private @Nullable RunResult checkRepeats(ExperimentAttempt attempt, List<RunResult> repeats)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         SystemProfile profile = attempt.environment().getProfile();
-        Experiment experiment = lastCheck.experiment();
-        boolean checksOnlyLast = profile.hasLatestOnlyCheck(experiment)
+        boolean checksOnlyLast = profile.hasLatestOnlyCheck(attempt.experiment())
                 || profile.mayHaveExpiredCheck(
-                        experiment, file.timing().lateWindow().plus(RepeatPolicy.TIME_LIMIT));
-        for (Transcript repeat :
-                repeats.subList(checksOnlyLast ? Math.max(0, repeats.size() - 1) : 0, repeats.size())) {
-            Check repeatCheck =
-                    new Check(lastCheck.sandbox(), experiment, repeat.runId(), repeat.getLastResponse(), false);
-            Failure failure = checks.awaitPass(attempt, repeatCheck, checks.runCheck(repeatCheck));
+                        attempt.experiment(), file.timing().lateWindow().plus(RepeatPolicy.TIME_LIMIT));
+        for (RunResult repeat : repeats.subList(checksOnlyLast ? Math.max(0, repeats.size() - 1) : 0, repeats.size())) {
+            Failure failure = checks.awaitPass(attempt, repeat.check(), checks.runCheck(repeat.check()));
             if (failure != null) {
-                crashRecovery.requireRestarts(lastCheck.sandbox(), failure);
-                return new RunResult(createObservation(repeat, experiment.faults(), failure), repeatCheck, false);
+                crashRecovery.requireRestarts(repeat.check().sandbox(), failure);
+                return new RunResult(repeat.run().withFailure(failure), repeat.check(), false, List.of());
             }
         }
         return null;
     }
 
-    private static boolean hasFirstCheck(ExperimentAttempt attempt, FaultSet faults, RunMode mode) {
-        return !mode.repeatsRequest()
+    private static boolean hasFirstCheck(ExperimentAttempt attempt, FaultSet faults, RunMode mode, Check runCheck) {
+        return mode != RunMode.REPEATED
+                && !(mode == RunMode.HELD && attempt.hasExpiredCheck(mode, runCheck.getAge()))
                 && !(attempt.defersCheck() && faults.equals(attempt.experiment().faults()));
     }
 
@@ -393,10 +408,11 @@ public final class RunExecutor {
         List<Response> responses = new ArrayList<>();
         long pausedNanos = clock.getPausedNanos();
         long startNanos = clock.getNanos();
+        long startTimeNanos = time.getNanos();
         Duration timeout = Duration.ZERO;
         Failure failure = null;
         boolean hasClientStall = false;
-        boolean hasFaults = experiment.faults().size() > 0 || mode == RunMode.RECOVERING;
+        boolean involvesFaults = experiment.faults().size() > 0 || mode == RunMode.RECOVERING;
         for (RequestTemplate step : file.steps()) {
             String url = sandbox.getStepUrl(step.service(), experiment.faults());
             Response response = stepClient.sendStep(step, url, run.beginStep());
@@ -404,9 +420,9 @@ public final class RunExecutor {
             // The entry service may close a connection whose request comes late.
             hasClientStall |= run.endStep() && response.isConnectionClosed();
             timeout = timeout.plus(step.timeout());
-            failure = check.checkStatus(response, hasFaults);
+            failure = check.checkStatus(response, experiment.faults().size() > 0);
             List<Object> statusKey = List.of(experiment.withoutFaults(), responses.size(), response.status());
-            if (failure == null && !hasFaults) {
+            if (failure == null && !involvesFaults) {
                 faultFreeStatuses.add(statusKey);
             }
             // After an error that only faults cause, such as 503, a client has nothing to go on with.
@@ -441,10 +457,10 @@ public final class RunExecutor {
             time.sleep(settleTime);
             isSettled = settler.awaitWork(run, settleTime, workTimeout, failure == null);
         }
-        if (awaitsLateWork && mode != RunMode.EXPLORATORY && mode != RunMode.HELD && !mode.repeatsRequest()) {
+        if (awaitsLateWork && mode != RunMode.EXPLORATORY && mode != RunMode.HELD && mode != RunMode.REPEATED) {
             settleTimes.addRun(run.getId(), new SettleTimes.EndedRun(experiment, settleTime, isSettled, pausedNanos));
         }
-        if (!isSettled && !hasFaults && failure == null) {
+        if (!isSettled && !involvesFaults && failure == null) {
             backgroundCommands.recordUnsettledRun(run.getRecord().getCalls());
         }
         boolean hasFailedAfterPause = failure != null && followsPause(sandbox, clock);
@@ -456,6 +472,7 @@ public final class RunExecutor {
                 responses,
                 failure,
                 run.getRecord(),
+                startTimeNanos,
                 durationNanos,
                 hasClientStall
                         || clock.getPausedNanos() > pausedNanos
@@ -487,17 +504,11 @@ public final class RunExecutor {
             Lease lease, @Nullable String unreachableInstance, Collection<String> untracedCalls)
             throws ExclusiveLeaseRequiredException, IOException, InterruptedException {
         Sandbox sandbox = lease.sandbox();
-        String processFailure = sandbox.getProcesses().findProcessFailure();
+        String processFailure = sandbox.reportProcessFailure();
         if (processFailure == null && unreachableInstance != null) {
             processFailure = unreachableInstance + " refused the proxy's connection";
         }
-        Failure exit = processFailure == null
-                ? null
-                : new Failure(
-                        FailureKind.EXIT,
-                        Results.PROCESS_EXITED,
-                        processFailure.lines().findFirst().orElseThrow(),
-                        "correct that service");
+        Failure exit = processFailure == null ? null : Failure.ofExit(processFailure);
         if (exit != null) {
             sandbox.markUnhealthy();
             crashRecovery.requireRestarts(sandbox, exit);

@@ -13,10 +13,11 @@ public enum RunMode {
     /** As {@link #DELAYED}, but its request is repeated while the faults last. It stands for the first request whose response or check fails. */
     REPEATED,
 
-    /** As {@link #REPEATED}, but its faults begin with its first request. Its caller must end its late work by a restart. */
+    /** As {@link #JUDGED}, but a connection on which a caller awaits a dropped message stays open after the run. */
+    UNREPAIRED,
+    /** As {@link #UNREPAIRED}, for each of many consecutive runs. */
     BURST,
-
-    /** A request without faults that directly follows faults. It may have any status that is accepted under faults. */
+    /** A request without faults that directly follows faults. Its check is told those faults. */
     RECOVERING,
 
     /** As {@link #JUDGED}, but its check may still see the violation of an earlier run, and runs only because it may clean up. */
@@ -28,7 +29,12 @@ public enum RunMode {
     /** As {@link #PROBING}, and its late calls are disregarded. */
     EXPLORATORY;
 
-    boolean repeatsRequest() {
+    /** Returns whether several requests with faults follow each other. */
+    public boolean repeatsRequest() {
         return this == REPEATED || this == BURST;
+    }
+
+    public boolean keepsHungConnections() {
+        return this == UNREPAIRED || this == BURST;
     }
 }

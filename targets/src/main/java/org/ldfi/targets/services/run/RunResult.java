@@ -1,5 +1,6 @@
 package org.ldfi.targets.services.run;
 
+import java.util.List;
 import org.ldfi.targets.services.history.Observation;
 import org.ldfi.targets.services.run.CheckRunner.Check;
 
@@ -8,5 +9,6 @@ import org.ldfi.targets.services.run.CheckRunner.Check;
  *
  * @param check is set even if the run did not get as far as the check
  * @param hasPassedCheck whether nothing but the response of the run has failed
+ * @param earlierResults the passing requests that a {@link RunMode#REPEATED} run has sent before this one
  */
-public record RunResult(Observation run, Check check, boolean hasPassedCheck) {}
+public record RunResult(Observation run, Check check, boolean hasPassedCheck, List<RunResult> earlierResults) {}

@@ -6,12 +6,13 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.ldfi.targets.services.config.ServicesFile;
+import org.ldfi.targets.services.history.Observation;
 import org.ldfi.targets.services.proxy.Run;
 import org.ldfi.targets.services.proxy.RunRecord;
 import org.ldfi.targets.time.TimeSource;
 
 /** Waits for the end of the work that a run has caused. Thread-safe. */
-final class RunSettler {
+public final class RunSettler {
     /** A caller that closes a dropped call at all does so at once after its timeout. */
     private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(200);
 
@@ -28,6 +29,15 @@ final class RunSettler {
         this.time = time;
     }
 
+    /** Returns whether the caller of an attempt of {@code run} is known to leave it open once it is dropped. */
+    public boolean hasUnclosedCall(Observation run) {
+        return run.streamCalls().map(call -> removeAttemptNumbers(call.path())).anyMatch(unclosedCalls::contains);
+    }
+
+    private static String removeAttemptNumbers(String path) {
+        return ATTEMPT_NUMBER.matcher(path).replaceAll("");
+    }
+
     /**
      * Waits until {@code run} has been idle for {@code settleTime}. Some callers give up on a dropped call without closing it, as
      * clients with one shared connection do. Others are still waiting, and will retry. Only a wait for the whole window tells
@@ -40,7 +50,7 @@ final class RunSettler {
             RunRecord record = run.getRecord();
             firstWaitingPaths = firstWaitingPaths == null ? record.getWaitingPaths() : firstWaitingPaths;
             List<String> waitingCalls = record.getWaitingPaths().stream()
-                    .map(path -> ATTEMPT_NUMBER.matcher(path).replaceAll(""))
+                    .map(RunSettler::removeAttemptNumbers)
                     .toList();
             Duration elapsed = time.measureTimeSince(startNanos);
             boolean awaitsOnlyCallers = record.getUnfinishedPath() == null

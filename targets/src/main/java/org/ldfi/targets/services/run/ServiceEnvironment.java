@@ -2,6 +2,7 @@ package org.ldfi.targets.services.run;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,11 +17,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ldfi.model.CampaignContext;
 import org.ldfi.model.CoverageGap;
+import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.model.LimitExceededException;
 import org.ldfi.model.Request;
 import org.ldfi.model.RunNotes;
+import org.ldfi.model.ScopeLimit;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.services.config.ServicesFile;
@@ -33,6 +36,7 @@ import org.ldfi.targets.services.naming.CallNames;
 import org.ldfi.targets.services.process.ActiveClock;
 import org.ldfi.targets.services.process.ExclusiveLeaseRequiredException;
 import org.ldfi.targets.services.process.LeaseQueue.Priority;
+import org.ldfi.targets.services.process.ResetState;
 import org.ldfi.targets.services.process.Sandbox;
 import org.ldfi.targets.services.process.SandboxPool;
 import org.ldfi.targets.services.process.SandboxPool.Lease;
@@ -72,7 +76,7 @@ public final class ServiceEnvironment implements AutoCloseable {
     public final Invalidations invalidations = new Invalidations(profileLog);
     public final FailureLog failures;
     public final UntracedCalls untraced;
-    public final BackgroundCommands backgroundCommands = new BackgroundCommands(names);
+    public final BackgroundCommands backgroundCommands;
     public final FirstStartCalls firstStartCalls;
 
     /** What the verdict must say about all runs. */
@@ -119,6 +123,7 @@ public final class ServiceEnvironment implements AutoCloseable {
         this.time = host.getTime();
         this.clock = new ActiveClock(time);
         this.file = file;
+        this.backgroundCommands = new BackgroundCommands(names, invalidations, notices);
         this.gaps = new CoverageGaps(profileLog, file.waivers());
         this.failures = new FailureLog(profileLog, gaps);
         this.exclusiveAccess = new ExclusiveAccess(this, file);
@@ -301,7 +306,13 @@ public final class ServiceEnvironment implements AutoCloseable {
         for (int count = 0; count < MAX_DISTURBANCE_COUNT; count++) {
             try (Lease lease =
                     pool.acquireLease(kind == LeaseKind.SHARED && count > 0 ? LeaseKind.EXCLUSIVE : kind, priority)) {
-                return work.perform(lease);
+                try {
+                    return work.perform(lease);
+                } finally {
+                    for (String reason : lease.sandbox().pollUnreportedExits()) {
+                        recordUnattributedExit(Failure.ofExit(reason));
+                    }
+                }
             } catch (ExclusiveLeaseRequiredException e) {
                 pool.checkOpen();
                 if (e.sharedExit != null) {
@@ -329,6 +340,16 @@ public final class ServiceEnvironment implements AutoCloseable {
         failures.addUnattributedExit(getCache().version, exit);
     }
 
+    /** Records that only {@code interval} consecutive requests like {@code faultFree} pass after one execution of {@code reset}. */
+    public void limitResetInterval(Experiment faultFree, int interval) {
+        addFact(new ProfileFact.ResetInterval(faultFree, interval));
+        gaps.addLimit(
+                new ScopeLimit(
+                        "reset-state",
+                        "",
+                        "what faults leave in the state that 'reset' clears, since consecutive requests without faults fail without that command"));
+    }
+
     /** Performs one run of the request of {@code attempt} under {@code faults}. */
     public RunResult executeRun(ExperimentAttempt attempt, Lease lease, FaultSet faults, RunMode mode)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
@@ -353,7 +374,14 @@ public final class ServiceEnvironment implements AutoCloseable {
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         for (int runCount = 1; ; runCount++) {
             try {
-                return executor.executeRun(attempt, lease, faults, mode);
+                ResetState resets = lease.sandbox().getResets();
+                int resetCount = resets.getResetCount();
+                RunResult result = executor.executeRun(attempt, lease, faults, mode);
+                if (file.commands().reset() != null) {
+                    resets.recordRun(
+                            faults.size() > 0, result.run().failure() == null && resets.getResetCount() == resetCount);
+                }
+                return result;
             } catch (LimitExceededException e) {
                 if (runCount == MAX_OVERSIZE_RUN_COUNT || !file.isStateless()) {
                     throw e;
@@ -448,7 +476,7 @@ public final class ServiceEnvironment implements AutoCloseable {
             return;
         }
         try {
-            attempt.awaitTime(untraced.getStartTime());
+            attempt.awaitTime(Collections.max(List.of(untraced.getStartTime(), backgroundCommands.getStartTime())));
             sandbox.discardIdleMessages();
             for (int count = 0; count < file.warmUpCount(); count++) {
                 executeRun(attempt, lease, FaultSet.EMPTY, RunMode.PROBING);

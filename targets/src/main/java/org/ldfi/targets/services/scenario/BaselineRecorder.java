@@ -194,12 +194,38 @@ public record BaselineRecorder(ServiceEnvironment environment, ExperimentAttempt
                     runs.add(idleRun);
                 }
                 checkFirstStart(lease);
+                learnResetInterval(lease, baseline);
                 runs.forEach(environment.names::publishNames);
                 runs.forEach(run -> environment.failures.addSample(experiment, new Sample(0, run, null)));
                 environment.pool.allowCopies(sandbox);
                 return baseline;
             }
         }
+    }
+
+    /** Finds how many consecutive requests pass without {@code reset}. It sends as many as a burst and the requests that follow it. */
+    private void learnResetInterval(Lease lease, Baseline baseline)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        if (environment.file.commands().reset() == null
+                || environment.getProfile().findResetInterval(experiment).isPresent()) {
+            return;
+        }
+        int requestCount = (environment.file.repeatCount() > 1 ? RepeatPolicy.DETECTION_PASS_COUNT : 1)
+                + RepeatPolicy.MAJORITY_RUN_COUNT
+                + baseline.predecessors().size();
+        for (int passCount = 0; passCount < requestCount; passCount++) {
+            ExperimentAttempt probe = attempt.withResetInterval(passCount == 0 ? 1 : Integer.MAX_VALUE);
+            if (!lease.sandbox().isHealthy()
+                    || environment
+                                    .executeRun(probe, lease, FaultSet.EMPTY, RunMode.PROBING)
+                                    .run()
+                                    .failure()
+                            != null) {
+                environment.limitResetInterval(experiment, Math.max(1, passCount));
+                return;
+            }
+        }
+        environment.addFact(new ProfileFact.ResetInterval(experiment, Integer.MAX_VALUE));
     }
 
     /** Returns false if the check is already known to be cumulative. That excuses it in all later runs, so it takes two failures. */

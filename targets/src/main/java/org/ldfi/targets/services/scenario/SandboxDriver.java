@@ -2,11 +2,15 @@ package org.ldfi.targets.services.scenario;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultKind;
@@ -44,6 +48,11 @@ public final class SandboxDriver {
     /** A busy machine may delay each request for a while, but rarely one call alone for this long. */
     private static final Duration MIN_LASTING_TIMEOUT_TIME = Duration.ofSeconds(10);
 
+    /** How long a breaker that several requests have opened may stay open. It exceeds the 60 s that are resilience4j's default. */
+    private static final Duration MAX_BREAKER_TIME = Duration.ofSeconds(65);
+    /** A message without a trace id is named after its instance. */
+    private static final Pattern MESSAGE_LOCATION = Pattern.compile("[^./]+\\.[0-9]+\\..+");
+
     private final ServiceEnvironment environment;
     private final ExperimentAttempt attempt;
     private final Baseline baseline;
@@ -60,7 +69,7 @@ public final class SandboxDriver {
     private @Nullable Observation latestRun;
     private @Nullable RunResult latestResult;
     private int requestCount;
-    private int degradedRequestNumber;
+
     private boolean isIsolated;
 
     public SandboxDriver(ExperimentAttempt attempt, Baseline baseline, Lease lease) {
@@ -83,8 +92,12 @@ public final class SandboxDriver {
 
     /** Returns whether runs may share a copy: none needs a restart, and none moves a cursor that another depends on. */
     public static boolean canShareCopy(ServicesFile file, Baseline baseline) {
-        return baseline.isUniform(true)
-                && file.services().stream().noneMatch(service -> isSuspect(file, baseline, service));
+        return baseline.isUniform(true) && !hasRestartableState(file, baseline);
+    }
+
+    /** As {@link #hasRestartableState()}, before a copy is leased. */
+    public static boolean hasRestartableState(ServicesFile file, Baseline baseline) {
+        return file.services().stream().anyMatch(service -> isSuspect(file, baseline, service));
     }
 
     /** A first request that differs from later ones disproves a promise of {@code stateless}. */
@@ -107,13 +120,8 @@ public final class SandboxDriver {
         return requestCount;
     }
 
-    /** Returns the number since the latest restart of the last request without faults whose status only faults allow, or 0. */
-    public int getDegradedRequestNumber() {
-        return degradedRequestNumber;
-    }
-
     /** Returns the result of the latest request that this driver has sent. */
-    RunResult getLatestResult() {
+    public RunResult getLatestResult() {
         return Objects.requireNonNull(latestResult);
     }
 
@@ -145,11 +153,29 @@ public final class SandboxDriver {
 
     public Observation executeRun(FaultSet faults, RunMode mode)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        return executeRun(attempt, faults, mode, !mode.keepsHungConnections());
+    }
+
+    /** Sends a request of a burst after its first. It meets what the earlier ones have left. */
+    public Observation continueBurst(FaultSet faults)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        return executeRun(attempt.omitReset(), faults, RunMode.BURST, false);
+    }
+
+    /** {@code comparesCalls} says whether the state before the run is one in which the baseline's calls are expected. */
+    private Observation executeRun(ExperimentAttempt runAttempt, FaultSet faults, RunMode mode, boolean comparesCalls)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        boolean omitsReset = omitsReset(runAttempt);
         requestCount++;
-        latestResult = environment.executeRun(attempt, lease, faults, mode);
+        latestResult = environment.executeRun(runAttempt, lease, faults, mode);
         latestRun = latestResult.run();
-        if (mode == RunMode.RECOVERING && !hasBaselineStatuses(latestRun)) {
-            degradedRequestNumber = requestCount;
+        if (omitsReset
+                && latestRun.failure() != null
+                && !lease.sandbox().getResets().hasFaults()) {
+            learnRequiredReset();
+        }
+        if (omitsReset || !comparesCalls) {
+            return latestRun;
         }
         if (faults.size() > 0 && latestRun.failure() == null && latestRun.slowPath() == null) {
             compareRepeat(faults, latestRun);
@@ -167,6 +193,26 @@ public final class SandboxDriver {
                     attempt, latestRun, baseline, lease.sandbox().getRegistry().hasServedFaults());
         }
         return latestRun;
+    }
+
+    private boolean omitsReset(ExperimentAttempt runAttempt) {
+        return environment.file.commands().reset() != null
+                && !lease.sandbox().getResets().needsReset(runAttempt.resetInterval());
+    }
+
+    /** Ends all attempts if the request, which has failed with neither faults nor {@code reset}, passes after that command. Its state may expire. */
+    private void learnRequiredReset()
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        if (lease.sandbox().isHealthy()
+                && environment
+                                .executeRun(attempt, lease, FaultSet.EMPTY, RunMode.JUDGED)
+                                .run()
+                                .failure()
+                        == null) {
+            environment.limitResetInterval(attempt.experiment().withoutFaults(), 1);
+            environment.invalidations.invalidateAttempts();
+            attempt.checkCurrent();
+        }
     }
 
     /** A call that only some runs of {@code faults} make may depend on the number of requests, and so also come without faults. */
@@ -201,7 +247,7 @@ public final class SandboxDriver {
         isIsolated |= restartsAll;
         latestRun = null;
         requestCount = 0;
-        degradedRequestNumber = 0;
+
         environment.warmUp(attempt, lease);
     }
 
@@ -340,31 +386,85 @@ public final class SandboxDriver {
      */
     public @Nullable Observation findFailingRequest(RunMode mode, boolean awaitsReconnection)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        long endNanos = environment.clock.getNanos() + RECONNECTION_TIME.toNanos();
-        for (int passCount = 0, failureCount = 0;
-                passCount < baseline.predecessors().size(); ) {
-            Observation run = executeRun(FaultSet.EMPTY, mode);
+        return pollRequests(mode, RECONNECTION_TIME, true, run -> {
+            boolean isReconnecting = awaitsReconnection && mayBeReconnecting(run);
+            if (isReconnecting) {
+                environment.notices.add(
+                        "some requests without faults failed while callers were reconnecting after a fault. That counts only if it lasts for "
+                                + RECONNECTION_TIME.toSeconds() + " s");
+            }
+            return isReconnecting;
+        });
+    }
+
+    /** As {@link #findFailingRequest}, after the restart of a crashed instance. Its callers get a window to find it again. */
+    public @Nullable Observation findFailureAfterRestart(RunMode mode)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        return pollRequests(
+                mode,
+                Collections.max(
+                        List.of(RECONNECTION_TIME, environment.file.timing().lateWindow())),
+                false,
+                this::mayBeReconnecting);
+    }
+
+    /** As {@link #findFailingRequest}, after several requests with faults. A failure counts only if it outlasts any breaker that they have opened. */
+    public @Nullable Observation findUnrecoveredRequest()
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        return pollRequests(
+                RunMode.JUDGED,
+                Collections.max(
+                        List.of(MAX_BREAKER_TIME, environment.file.timing().lateWindow())),
+                false,
+                run -> !Objects.requireNonNull(run.failure()).isUntraced());
+    }
+
+    /** As {@link #findUnrecoveredRequest}, but no failure is tolerated. */
+    public @Nullable Observation findImmediateFailure()
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        return pollRequests(RunMode.JUDGED, Duration.ZERO, false, run -> false);
+    }
+
+    /**
+     * Sends requests without faults, and if possible without {@code reset}, until consecutive ones have passed at each position of the
+     * balancers. Returns null then, or else the first failure that is not {@code isTolerated} or that comes after {@code timeout}.
+     */
+    private @Nullable Observation pollRequests(
+            RunMode mode, Duration timeout, boolean comparesCalls, Predicate<Observation> isTolerated)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        long startNanos = environment.clock.getNanos();
+        int requiredPassCount = baseline.predecessors().size();
+        for (int passCount = 0, failureCount = 0; passCount < requiredPassCount; ) {
+            Duration elapsed = Duration.ofNanos(environment.clock.getNanos() - startNanos);
+            Observation run = executeRun(attempt.omitReset(), FaultSet.EMPTY, mode, comparesCalls);
             if (run.failure() == null) {
                 passCount++;
                 continue;
             }
             environment.addFact(new ProfileFact.BrokenRequest());
-            boolean isOverdue =
-                    ++failureCount >= RepeatPolicy.MAJORITY_RUN_COUNT && environment.clock.getNanos() - endNanos > 0;
-            if (!awaitsReconnection
-                    || isOverdue
-                    || !run.isFinalFailure()
-                    || (hasSuccessStatus(run) && !environment.getProfile().hasIdleFailure())
-                    || run.hasHung()
-                    || !lease.sandbox().isHealthy()) {
+            if (!lease.sandbox().isHealthy() || !isTolerated.test(run)) {
                 return run;
             }
-            environment.notices.add(
-                    "some requests without faults failed while callers were reconnecting after a fault. That counts only if it lasts for "
-                            + RECONNECTION_TIME.toSeconds() + " s");
-            attempt.awaitTime(ExperimentAttempt.POLL_INTERVAL);
+            if (++failureCount >= RepeatPolicy.MAJORITY_RUN_COUNT && elapsed.compareTo(timeout) >= 0) {
+                return timeout.compareTo(MIN_LASTING_TIMEOUT_TIME) >= 0 ? run.withoutDelays() : run;
+            }
+            // Only some requests may go on failing, such as those on one connection of a pool.
+            passCount = 0;
+            requiredPassCount = Math.max(requiredPassCount, RepeatPolicy.MAJORITY_RUN_COUNT);
+            attempt.awaitTime(
+                    elapsed.compareTo(RECONNECTION_TIME) < 0
+                            ? ExperimentAttempt.POLL_INTERVAL
+                            : Collections.min(List.of(
+                                    elapsed.dividedBy(2),
+                                    timeout.minusNanos(environment.clock.getNanos() - startNanos))));
         }
         return null;
+    }
+
+    private boolean mayBeReconnecting(Observation failedRun) {
+        return failedRun.isFinalFailure()
+                && !failedRun.hasHung()
+                && (!hasSuccessStatus(failedRun) || environment.getProfile().hasIdleFailure());
     }
 
     /**
@@ -388,26 +488,25 @@ public final class SandboxDriver {
             if (runCount >= RunClassifier.DELAYED_RUN_COUNT && environment.clock.getNanos() - endNanos > 0) {
                 return run.withoutSlowPath();
             }
-            run = executeRun(FaultSet.EMPTY, mode);
+            run = executeRun(attempt.omitReset(), FaultSet.EMPTY, mode, true);
         }
         return firstRun;
     }
 
     /** A caller that is reconnecting reports an error. A failure under a status of 2xx, or one of the baseline, is a wrong answer. */
     private boolean hasSuccessStatus(Observation run) {
-        String statuses = run.entry().result();
-        return statuses.startsWith("2", statuses.lastIndexOf(' ') + 1) || hasBaselineStatuses(run);
-    }
-
-    private boolean hasBaselineStatuses(Observation run) {
-        return baseline.runs().stream()
-                .anyMatch(other -> other.entry().result().equals(run.entry().result()));
+        return run.hasSuccessStatus()
+                || baseline.runs().stream()
+                        .anyMatch(other ->
+                                other.entry().result().equals(run.entry().result()));
     }
 
     /** Returns whether the faults of the attempt, or their end, close connections that callers keep. */
     public boolean closesConnections() {
-        return lease.sandbox()
-                .getRegistry()
-                .hasLastingFault(attempt.experiment().faults());
+        FaultSet faults = attempt.experiment().faults();
+        return lease.sandbox().getRegistry().hasLastingFault(faults)
+                || faults.faults().stream()
+                        .anyMatch(fault -> fault.kind() == FaultKind.RESET
+                                || MESSAGE_LOCATION.matcher(fault.getLocation()).matches());
     }
 }

@@ -25,9 +25,6 @@ import org.ldfi.targets.services.run.ServiceEnvironment;
 
 /** Performs scenarios in one leased sandbox, and records their histories. It judges nothing. Each continues from the state that the previous one left. */
 public final class ScenarioExecutor {
-    /** How long a breaker that only the repeats have opened may stay open. It exceeds the 60 s that are resilience4j's default. */
-    private static final Duration MAX_BREAKER_TIME = Duration.ofSeconds(65);
-
     private final ServiceEnvironment environment;
     private final ExperimentAttempt attempt;
     private final Baseline baseline;
@@ -35,11 +32,8 @@ public final class ScenarioExecutor {
     private final SandboxDriver driver;
     private final List<Event> events = new ArrayList<>();
 
-    private @Nullable CheckedRun checkedRun;
+    private @Nullable RunResult checkedRun;
     private @Nullable Observation previousOutcome;
-
-    /** The {@code result} of the run that had {@code requestNumber} since a restart, and that ended at {@code endNanos}. */
-    public record CheckedRun(RunResult result, int requestNumber, long endNanos) {}
 
     public ScenarioExecutor(ExperimentAttempt attempt, Baseline baseline, Lease lease) {
         this.environment = attempt.environment();
@@ -54,7 +48,7 @@ public final class ScenarioExecutor {
     }
 
     /** Returns the latest run other than a recovering one. There must be one. */
-    public CheckedRun getCheckedRun() {
+    public RunResult getCheckedRun() {
         return Objects.requireNonNull(checkedRun);
     }
 
@@ -98,11 +92,8 @@ public final class ScenarioExecutor {
                     driver.findLastingFailure(send.mode(), awaitsReconnection(send.mode())));
         } else if (step instanceof Step.SendOthers send) {
             return sendOtherRequests(send.mode());
-        } else if (step instanceof Step.AwaitRecovery recovery) {
-            return addEvent(
-                    EventKind.LATER_REQUEST,
-                    driver.getRequestCount(),
-                    findUnrecoveredRequest(recovery.awaitsBreakers()));
+        } else if (step instanceof Step.AwaitRecovery) {
+            return addEvent(EventKind.LATER_REQUEST, driver.getRequestCount(), driver.findUnrecoveredRequest());
         } else if (step instanceof Step.Inspect inspect) {
             return addInspection(findUntracedFailure(inspect.includesIdleCalls()));
         } else if (step instanceof Step.RepeatCheck repeat) {
@@ -151,15 +142,14 @@ public final class ScenarioExecutor {
                 || addEvent(
                         EventKind.INSPECTION,
                         driver.getRequestCount(),
-                        getCheckedRun().result().run().withFailure(failure));
+                        getCheckedRun().run().withFailure(failure));
     }
 
     private Observation sendRequest(FaultSet faults, RunMode mode)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         Observation run = driver.executeRun(faults, mode);
         if (mode != RunMode.RECOVERING) {
-            checkedRun =
-                    new CheckedRun(driver.getLatestResult(), driver.getRequestCount(), environment.time.getNanos());
+            checkedRun = driver.getLatestResult();
         }
         return run;
     }
@@ -198,26 +188,6 @@ public final class ScenarioExecutor {
                 || (mode != RunMode.RECOVERING && environment.getProfile().hasIdleFailure());
     }
 
-    private @Nullable Observation findUnrecoveredRequest(boolean awaitsBreakers)
-            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        Duration window = environment.file.timing().lateWindow();
-        Observation run = window.isZero() ? null : driver.findFailingRequest(RunMode.JUDGED, false);
-        if (run == null) {
-            return null;
-        }
-        attempt.awaitTime(window);
-        // A handler that has not ended makes the sandbox unhealthy.
-        run = lease.sandbox().isHealthy() ? driver.findFailingRequest(RunMode.JUDGED, true) : run;
-        if (!awaitsBreakers
-                || run == null
-                || !run.isFinalFailure()
-                || !lease.sandbox().isHealthy()) {
-            return run;
-        }
-        attempt.awaitTime(MAX_BREAKER_TIME.minus(window));
-        return driver.findFailingRequest(RunMode.JUDGED, true);
-    }
-
     private @Nullable Failure findUntracedFailure(boolean includesIdleCalls)
             throws ExclusiveLeaseRequiredException, IOException, InterruptedException {
         return environment.executor.findUntracedFailure(
@@ -226,10 +196,8 @@ public final class ScenarioExecutor {
 
     private @Nullable Failure repeatCheck(Duration delay)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        attempt.awaitTime(
-                delay.minus(environment.time.measureTimeSince(getCheckedRun().endNanos())));
-        Failure failure =
-                environment.executor.checks.runCheck(getCheckedRun().result().check());
+        attempt.awaitTime(delay.minus(getCheckedRun().check().getAge()));
+        Failure failure = environment.executor.checks.runCheck(getCheckedRun().check());
         // An exit may be why the check has failed.
         Failure exit = findUntracedFailure(false);
         return exit == null ? failure : exit;

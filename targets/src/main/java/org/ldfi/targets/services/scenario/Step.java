@@ -40,14 +40,14 @@ public sealed interface Step {
         }
     }
 
-    /** Sends the request without faults after a window, once for each position of the balancers. */
+    /** Sends the request without faults after a run or its window, once for each position of the balancers. */
     record SendLater(RunMode mode) implements Step {}
 
     /** Sends the campaign's other requests without faults, if a restart clears anything that runs may leave. */
     record SendOthers(RunMode mode) implements Step {}
 
-    /** Fails unless requests without faults pass now, after the window or, if it {@code awaitsBreakers}, once any breaker has closed. */
-    record AwaitRecovery(boolean awaitsBreakers) implements Step {}
+    /** Fails unless requests without faults pass once any breaker has closed. */
+    record AwaitRecovery() implements Step {}
 
     /** Leaves the system idle. */
     record Wait(Duration duration) implements Step {}
@@ -58,7 +58,7 @@ public sealed interface Step {
     /** Fails if a process has exited or, if it {@code includesIdleCalls}, a request has caused a late call without trace context. */
     record Inspect(boolean includesIdleCalls) implements Step {}
 
-    /** Repeats the check of the latest run other than a recovering one, no sooner than {@code delay} after that run. */
+    /** Repeats the check of the latest run other than a recovering one, no sooner than {@code delay} after its request began. */
     record RepeatCheck(Duration delay) implements Step {}
 
     /** Performs {@code step} {@code count} times. */

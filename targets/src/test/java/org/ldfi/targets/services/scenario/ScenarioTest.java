@@ -31,6 +31,6 @@ class ScenarioTest {
                 .appendSteps(
                         new Step.TolerateFailure(new Step.Repeat(3, new Step.Send(faults, RunMode.PROBING))),
                         new Step.RepeatUntil(9, new Step.SendAndVerify(faults)),
-                        new Step.AwaitRecovery(true));
+                        new Step.AwaitRecovery());
     }
 }

@@ -1,0 +1,249 @@
+package org.ldfi.targets.services;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.model.Fault;
+import org.ldfi.model.TargetException;
+import org.ldfi.targets.services.RecoveringFront.Defect;
+import org.ldfi.targets.services.SimulatedCampaign.CampaignResult;
+
+/** As {@link JudgeSimulationTest}, for what follows a fault. Thresholds, pool sizes, timeouts and lifetimes vary with the seed. */
+@Execution(ExecutionMode.CONCURRENT)
+class RecoverySimulationTest {
+    private static final Duration WINDOW = Duration.ofSeconds(10);
+    private static final String RESET = "reset: '$SIMULATED'\n";
+
+    @TempDir
+    private Path directory;
+
+    static LongStream generateSeeds() {
+        long firstSeed = Long.getLong("fuzz.seed", 0);
+        return LongStream.range(firstSeed, firstSeed + 2 * Defect.values().length * Long.getLong("fuzz.scale", 1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void aSystemThatRecoversPasses(long seed) throws TargetException {
+        assertPass(runSeededCampaign(seed, false));
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void aDefectInTheRecoveryIsFound(long seed) throws TargetException {
+        List<String> expectedKinds = switch (chooseDefect(seed)) {
+            case BREAKER_WITHOUT_FALLBACK, BREAKER_SKIPS_RETRY -> List.of("crash");
+            case LEAK_ON_TIMEOUT, CALL_WITHOUT_TIMEOUT -> List.of("drop-request", "drop-response");
+            case LOST_SCRIPT -> List.of("crash", "crash-during");
+            default -> List.of("crash", "crash-during", "drop-request", "drop-response", "error");
+        };
+
+        CampaignResult result = runSeededCampaign(seed, true);
+
+        assertThat(result.failuresByFault().keySet())
+                .as("%s gave %s", chooseDefect(seed), result)
+                .allMatch(fault -> fault.getRealService().equals("store"))
+                .extracting(fault -> fault.kind().getLabel())
+                .containsExactlyInAnyOrderElementsOf(expectedKinds);
+    }
+
+    @Test
+    void oneHungCallThatBlocksLaterRequestsIsFoundWithoutRepeats() throws TargetException {
+        SystemSpec spec = createSpec(true, 1, WINDOW);
+
+        CampaignResult result = runCampaign(
+                spec, "repeats: 1", system -> new RecoveringFront(system, spec, Defect.CALL_WITHOUT_TIMEOUT));
+
+        assertThat(result.failuresByFault()).containsKey(Fault.parse("drop-request:store.get.item@1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 6, 9, 11, 16, 19, 25})
+    void stateThatExpiresWithoutFaultsIsNoFinding(int lifetimeSeconds) throws TargetException {
+        SystemSpec spec = createSpec(false, 1, WINDOW);
+
+        assertPass(runCampaign(spec, "", system -> new SimulatedFront(system, spec) {
+            @Override
+            int handleOrder(String orderId, String context) {
+                scheduleTask(Duration.ofSeconds(lifetimeSeconds), () -> corruptedOrders.add(orderId));
+                system.sendCall("store.0", "/item", context);
+                return OK;
+            }
+        }));
+    }
+
+    @Test
+    void aFailureAtAFixedAgeIsNoFindingOfAHeldCrash() throws TargetException {
+        SystemSpec spec = createSpec(false, 1, WINDOW);
+
+        CampaignResult result = runCampaign(spec, "repeats: 1", system -> new SimulatedFront(system, spec) {
+            {
+                scheduleTask(WINDOW.multipliedBy(3).dividedBy(2), () -> isRunning = false);
+            }
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                system.sendCall("store.0", "/item", context);
+                return OK;
+            }
+        });
+
+        assertThat(result.failuresByFault()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 600", "10, 600", "1000, 5", "1000, 15"})
+    void requestsThatNeedTheResetCommandPassWithALimit(int itemCount, int lifetimeSeconds) throws TargetException {
+        SystemSpec spec = createSpec(false, 1, WINDOW);
+
+        CampaignResult result = runCampaign(spec, RESET, system -> new SimulatedFront(system, spec) {
+            @Override
+            int handleOrder(String orderId, String context) {
+                boolean hasSession =
+                        system.time.measureTimeSince(system.resetNanos).toSeconds() < lifetimeSeconds;
+                system.sendCall("store.0", "/item", context);
+                return hasSession && system.storedKeys.add(orderId) && system.storedKeys.size() <= itemCount
+                        ? OK
+                        : ERROR;
+            }
+        });
+
+        assertPass(result);
+        assertThat(result.limitKinds()).contains("reset-state");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFailingRestartIsAFindingOnlyIfTheCrashCausesIt(boolean needsCrash) throws TargetException {
+        SystemSpec spec = createSpec(false, 1, WINDOW);
+
+        CampaignResult result = runCampaign(spec, "", system -> {
+            system.failsToRestartStore = () -> !needsCrash || !system.storedKeys.isEmpty();
+            return new RecoveringFront(system, spec, Defect.STUCK_LOCK);
+        });
+
+        assertThat(result.failuresByFault().keySet())
+                .extracting(fault -> fault.kind().getLabel())
+                .isEqualTo(needsCrash ? List.of("crash-during", "crash") : List.of());
+        assertThat(result.limitKinds().contains("failing-restart")).isNotEqualTo(needsCrash);
+    }
+
+    /** The exit comes after the last inspection of the processes, which the next run restarts. */
+    @Test
+    void aSingleExitBeforeARestartIsNoPass() throws TargetException {
+        SystemSpec spec = createSpec(false, 1, WINDOW);
+        AtomicBoolean hasExited = new AtomicBoolean();
+
+        CampaignResult result = runCampaign(spec, "repeats: 1", system -> new SimulatedFront(system, spec) {
+            private String faultedOrderId;
+            private int checkCount;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                faultedOrderId = system.sendCall("store.0", "/item", context) == OK ? faultedOrderId : orderId;
+                return OK;
+            }
+
+            @Override
+            boolean isViolated(String orderId) {
+                if (orderId.equals(faultedOrderId) && ++checkCount == 2 && !hasExited.getAndSet(true)) {
+                    isRunning = false;
+                }
+                return false;
+            }
+        });
+
+        assertThat(result.gapMessages()).anyMatch(message -> message.contains("exited with code 1"));
+    }
+
+    /** A call without a fault times out in the run of the exit, which makes it void. The fifth error comes in a repeat on used processes. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void aSingleExitInAVoidRunIsNoPass(int exitingErrorNumber) throws TargetException {
+        SystemSpec spec = createSpec(false, 1, WINDOW);
+        AtomicInteger errorCount = new AtomicInteger();
+
+        CampaignResult result = runCampaign(spec, "", system -> new SimulatedFront(system, spec) {
+            @Override
+            int handleOrder(String orderId, String context) {
+                boolean exits = system.sendCall("store.0", "/item", context) >= ERROR
+                        && errorCount.incrementAndGet() == exitingErrorNumber;
+                system.isBackupDeadlocked = exits;
+                system.sendCall("backup.0", "/item", context);
+                isRunning = !exits;
+                return OK;
+            }
+        });
+
+        assertThat(result.gapMessages()).anyMatch(message -> message.contains("exited with code 1"));
+    }
+
+    private static Defect chooseDefect(long seed) {
+        return Defect.values()[Math.floorMod(seed, Defect.values().length)];
+    }
+
+    private CampaignResult runSeededCampaign(long seed, boolean isDefective) throws TargetException {
+        SplittableRandom random = new SplittableRandom(seed);
+        Defect defect = chooseDefect(seed);
+        SystemSpec spec = new SystemSpec(
+                seed,
+                SystemSpec.Behavior.NO_FALLBACK,
+                isDefective,
+                random.nextInt(2, 25),
+                Duration.ofSeconds(random.nextInt(5, 61)),
+                Duration.ofSeconds(random.nextInt(2, 36)),
+                Duration.ofMillis(random.nextInt(100, 5000)),
+                0,
+                false,
+                false);
+        String settings = defect == Defect.STUCK_LOCK || random.nextInt(3) == 0 ? RESET : "";
+        return runCampaign(spec, settings, system -> new RecoveringFront(system, spec, defect));
+    }
+
+    private static SystemSpec createSpec(boolean isDefective, int threshold, Duration window) {
+        return new SystemSpec(
+                1,
+                SystemSpec.Behavior.NO_FALLBACK,
+                isDefective,
+                threshold,
+                window,
+                window,
+                Duration.ofSeconds(1),
+                0,
+                false,
+                false);
+    }
+
+    /** The status 503 is accepted under faults. */
+    private CampaignResult runCampaign(
+            SystemSpec spec, String settings, Function<SimulatedSystem, SimulatedFront> frontFactory)
+            throws TargetException {
+        SimulatedSystem system = new SimulatedSystem(spec, directory);
+        system.frontFactory = (owner, unused) -> frontFactory.apply(owner);
+        return SimulatedCampaign.runCampaign(
+                spec.formatServicesFile().replace("expect: {", "expect: {status: [200, 503], ") + settings,
+                system,
+                directory);
+    }
+
+    private static void assertPass(CampaignResult result) {
+        assertThat(result.failuresByFault()).isEmpty();
+        assertThat(result.flakinessByFault()).isEmpty();
+        assertThat(result.gapMessages()).isEmpty();
+    }
+}

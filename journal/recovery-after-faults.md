@@ -1,0 +1,43 @@
+# One check of recovery after every fault
+
+Testers showed eight false passes and two false findings on ordinary services. They had three causes: ldfi repaired the system before it looked, each mode of
+running had its own check of recovery or none, and a failure that was seen became a warning.
+
+## The design
+
+`RecoveryCheck` sends a series of faulted requests, then strict requests without faults, and then repeats the series' checks. A failure gets a control: the same series without
+faults, at the same pace. It has three modes, which are watches, so that void runs, confirmation and the test of copies need no new rules.
+
+| mode | series | for |
+| --- | --- | --- |
+| `UNREPAIRED` | One run. Its hung connections stay open, and its crashed instances then restart. | The first passing set with each fault, if it has a crash or an unclosed call; and every set of crashes |
+| `BURST` | 29 consecutive runs, with hung connections left open | The first passing set with each fault |
+| `REPEATED` | 29 requests under a crash that has lasted for a window | As before |
+
+Every request that tests a recovery, in any mode, goes through one loop, `SandboxDriver.pollRequests`.
+
+## Options
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| When do bursts run? | Before the windows. | After them, or only as `REPEATED`. By estimate, a breaker that never closes then takes 135 s to show, and three such runs exceed the reproduction's budget. |
+| Which sets get one? | The first with each fault, which is linear in the injection points. | All sets: a slow pair would have 31 runs instead of 2. |
+| How long is one? | 29 requests, within 3 minutes. | One window: a timeout of 5 s would allow 7 requests, fewer than the usual pool of 10. |
+| Hung connections | Kept only in the two new modes. | In every run: stateless services share their processes, so one set's hung call would fail other sets. |
+| A hung connection to a database | Silent until its caller writes again, and then reset. Not for subscriptions, blocking commands, unknown protocols, or a check through a TCP proxy. | Silent for good: a correct client that shares one connection, and gives up on a command without closing it, would never recover. |
+| The restart of a crashed instance | After the run's check, and with `reset`. | Before the check: most test doubles keep their records in memory. |
+| A spent retry budget | The failed request lacks a call that saved an earlier one, and a request without faults passes at once. | The missing call alone: a refused attempt leaves no record, so an open breaker that skips its fallback looks the same. |
+| `reset` | Omitted for as many requests as passed without it in the baseline. | All or nothing: a stock of ten items would have switched the test off. |
+| An excused failure in a burst | It must recur at about the same request in a second burst. | Excusing it at once: a random failure would pass with a warning. |
+
+## Wrong guesses
+
+- The first control for expired state was the held watch without faults. The simulation then gave false findings for dropped calls, at lifetimes of 2 s and 11 s with a window of 10 s:
+  a run with a timeout also outlasts its control. The control now has the failed check's age since its request began.
+- A failure after a restart first needed `repeats` runs of one window each, in each of three experiments. The reproduction with Redis then ran out of its budget on a busy machine.
+
+## Tests that changed
+
+- `PassEvidenceIT.withMayFailTheNextRequestMayFailCleanly` required the false pass, and now requires the finding.
+- The simulation's correct `LATCHED_BREAKER` answered 500 while its breaker was open under a lasting crash, which is now a defect. It serves its fallback instead.
+  `RecoverySimulationTest` has the twin that answers with an accepted 503.

@@ -1,0 +1,341 @@
+package org.ldfi.targets.services.judge;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.ScopeLimit;
+import org.ldfi.model.TargetException;
+import org.ldfi.targets.coverage.GapKind;
+import org.ldfi.targets.services.checker.RepeatPolicy;
+import org.ldfi.targets.services.checker.RetryBudgets;
+import org.ldfi.targets.services.history.Failure;
+import org.ldfi.targets.services.history.FailureKind;
+import org.ldfi.targets.services.history.Observation;
+import org.ldfi.targets.services.process.Deployment.Instance;
+import org.ldfi.targets.services.process.ExclusiveLeaseRequiredException;
+import org.ldfi.targets.services.process.SandboxPool.Lease;
+import org.ldfi.targets.services.profile.ProfileFact;
+import org.ldfi.targets.services.run.ExperimentAttempt;
+import org.ldfi.targets.services.run.RunMode;
+import org.ldfi.targets.services.run.RunResult;
+import org.ldfi.targets.services.run.ServiceEnvironment;
+import org.ldfi.targets.services.scenario.SandboxDriver;
+import org.ldfi.targets.services.scenario.ScenarioExecutor;
+
+/**
+ * Sends the requests of one watch under its faults, and tests the recovery after the last: requests without faults are judged strictly, and the
+ * checks of the earlier runs are repeated after them. A failure counts unless a control without faults, at the same pace, shows it too.
+ * journal/recovery-after-faults.md has the reasons.
+ */
+final class RecoveryCheck {
+    static final String SEVERAL_REQUESTS_NOTICE =
+            "some fault sets fail only once their faults have hit several requests to the same processes";
+
+    /** Allows a whole burst for a call with a timeout of 5 s. */
+    private static final Duration BURST_TIME_LIMIT = Duration.ofMinutes(3);
+    /** A budget or a state that time renews lasts for a slightly varying number of requests. */
+    private static final double MAX_COUNT_RATIO = 1.25;
+
+    private final ServiceEnvironment environment;
+    private final QuiescenceCheck watch;
+    private final ExperimentAttempt attempt;
+    private final Lease lease;
+    private final Set<UUID> gapIds;
+    private final ScenarioExecutor executor;
+    private final SandboxDriver driver;
+    private boolean isIsolated;
+
+    /** Consecutive runs, of which only the last may have failed. The {@code endTimes} count from {@code startNanos}. */
+    private record Series(List<RunResult> results, long startNanos, List<Duration> endTimes) {
+        List<Observation> listRuns() {
+            return results.stream().map(RunResult::run).toList();
+        }
+
+        Observation getLastRun() {
+            return results.get(results.size() - 1).run();
+        }
+    }
+
+    /**
+     * The {@code run} of a series with a failure that came in it or after it.
+     *
+     * @param laterRunCount how many runs of the series followed it
+     * @param checkTime if its repeated check has failed: when, since the start of the series
+     */
+    private record FailedRun(
+            Observation run, int laterRunCount, @Nullable Duration checkTime) {
+        FailedRun(Observation run) {
+            this(run, 0, null);
+        }
+
+        Failure getFailure() {
+            return Objects.requireNonNull(run.failure());
+        }
+
+        /** The reason of a check may name its run. State that expires explains only the checks of runs that are about as old. */
+        boolean isExplainedBy(FailedRun control) {
+            return (getFailure().kind() == FailureKind.CHECK
+                            && control.getFailure().kind() == FailureKind.CHECK)
+                    ? control.laterRunCount <= MAX_COUNT_RATIO * laterRunCount + 1
+                    : getFailure().isSameAs(control.getFailure());
+        }
+    }
+
+    /** {@code gapIds} receives the id of each pending gap that is opened. */
+    RecoveryCheck(QuiescenceCheck watch, Lease lease, Set<UUID> gapIds) {
+        this.watch = watch;
+        this.attempt = watch.attempt();
+        this.environment = attempt.environment();
+        this.lease = lease;
+        this.gapIds = gapIds;
+        this.executor = new ScenarioExecutor(attempt, watch.baseline(), lease);
+        this.driver = executor.getDriver();
+    }
+
+    static boolean accepts(RunMode mode) {
+        return mode.repeatsRequest() || mode.keepsHungConnections();
+    }
+
+    /** Returns whether the runs with faults had a new system to themselves. Only then has a failure had its control. */
+    boolean isIsolated() {
+        return isIsolated;
+    }
+
+    /** With {@code isWholeSystem}, the instances that are declared stateless restart too. */
+    QuiescenceResult performWatch(boolean isWholeSystem)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        QuiescenceResult result = null;
+        try {
+            attempt.checkCurrent();
+            result = judgeSeries(isWholeSystem);
+            return result;
+        } finally {
+            lease.sandbox().closeHungConnections();
+            // No window follows repeated requests, and their late work must not meet another run.
+            if (watch.mode() == RunMode.REPEATED || !(result instanceof QuiescenceResult.Passed)) {
+                lease.sandbox().markUnhealthy();
+            }
+        }
+    }
+
+    private QuiescenceResult judgeSeries(boolean isWholeSystem)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        Series series = sendSeries(isWholeSystem, null);
+        isIsolated = driver.isIsolated();
+        Observation lastRun = series.getLastRun();
+        if (lastRun.failure() == null
+                && watch.mode() != RunMode.REPEATED
+                && series.listRuns().stream().noneMatch(watch::hasFiredFaults)) {
+            return new QuiescenceResult.Deviated();
+        }
+        if (lastRun.failure() != null && series.results().size() == 1 && watch.mode() != RunMode.REPEATED) {
+            // The passes of the experiment contradict this failure, unless late work has caused it.
+            return new QuiescenceResult.Failed(
+                    lastRun, !lastRun.isFinalFailure() || lastRun.failure().isUntraced(), null);
+        }
+        CrashedInstances crashed = new CrashedInstances(watch, lease);
+        List<Instance> restarted = watch.mode() == RunMode.UNREPAIRED ? crashed.listInstances(lastRun) : List.of();
+        Failure startFailure = restarted.isEmpty() ? null : crashed.restartInstances(restarted);
+        if (startFailure != null) {
+            return crashed.learnFailingRestart(restarted)
+                    ? judgeSeries(true)
+                    : new QuiescenceResult.Failed(lastRun.withFailure(startFailure), true, null);
+        }
+        FailedRun failure = lastRun.failure() == null || isHarmlessIfTransient(series)
+                ? findFailureAfter(series, !restarted.isEmpty())
+                : new FailedRun(lastRun);
+        if (failure == null && lastRun.failure() == null) {
+            return acceptSeries(series);
+        }
+        if (failure != null && !isIsolated) {
+            return new QuiescenceResult.Failed(failure.run(), true, null);
+        }
+        return compareWithControl(series, failure);
+    }
+
+    /** Without {@code failure}, only the last run of {@code series} has failed, and the system has recovered from it. */
+    private QuiescenceResult compareWithControl(Series series, @Nullable FailedRun failure)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        FailedRun seen = Objects.requireNonNullElseGet(failure, () -> new FailedRun(series.getLastRun()));
+        Experiment faultFree = attempt.experiment().withoutFaults();
+        gapIds.add(environment.gaps.openPendingGap(
+                GapKind.INTERRUPTED_WINDOW,
+                attempt.experiment(),
+                seen.getFailure().reason(),
+                0));
+        FailedRun control = findControlFailure(series, seen.checkTime());
+        if (control != null && seen.isExplainedBy(control)) {
+            environment.failures.addFailure(faultFree, control.getFailure(), "no fault was injected");
+            if (watch.mode() != RunMode.BURST
+                    || seen.checkTime() != null
+                    || series.results().size() == 1) {
+                return acceptSeries(series);
+            }
+            environment.addFact(new ProfileFact.RequestLimit(faultFree, driver.getRequestCount() * 3 / 4));
+            return judgeSeries(true);
+        }
+        if (failure != null) {
+            if (watch.mode() == RunMode.BURST) {
+                environment.notices.add(SEVERAL_REQUESTS_NOTICE);
+            }
+            return new QuiescenceResult.Failed(failure.run(), true, null);
+        }
+        if (watch.mode() == RunMode.BURST && !failsAlike(series, sendSeries(true, null))) {
+            // The failure comes at random, and so needs no earlier request.
+            return new QuiescenceResult.Failed(seen.run(), false, null);
+        }
+        environment.failures.addFailure(
+                attempt.experiment(),
+                seen.getFailure(),
+                "only after its faults had hit consecutive requests, as under a spent retry budget");
+        return acceptSeries(series);
+    }
+
+    private QuiescenceResult acceptSeries(Series series) {
+        if (watch.mode() == RunMode.BURST) {
+            int count = series.results().size();
+            environment.gaps.addLimit(new ScopeLimit(
+                    "consecutive-faults",
+                    Integer.toString(count),
+                    "what " + (count < RepeatPolicy.DETECTION_PASS_COUNT ? "some " : "")
+                            + "faults cause only after more than " + count
+                            + " consecutive requests, such as the exhaustion of a larger pool"));
+        }
+        return new QuiescenceResult.Passed(watch.passes().get(0));
+    }
+
+    private static boolean failsAlike(Series first, Series second) {
+        IntSummaryStatistics counts =
+                IntStream.of(first.results().size(), second.results().size()).summaryStatistics();
+        return second.getLastRun().isFinalFailure()
+                && counts.getMin() > 1
+                && counts.getMax() <= MAX_COUNT_RATIO * counts.getMin() + 1;
+    }
+
+    /**
+     * Returns whether the failure of the last run of {@code series} is no finding if the system recovers. While an instance is down, that holds
+     * only for an omitted retry. A request without faults needs no retry, so its failure shows that more is omitted, as by an open breaker.
+     */
+    private boolean isHarmlessIfTransient(Series series)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        Observation failedRun = series.getLastRun();
+        List<Observation> earlierRuns =
+                series.listRuns().subList(0, series.results().size() - 1);
+        return !earlierRuns.isEmpty()
+                && failedRun.isFinalFailure()
+                && lease.sandbox().isHealthy()
+                && (!DelayedRuns.hasOnlyInstanceFaults(watch.getFaults())
+                        || (RetryBudgets.hasOmittedRetry(failedRun, earlierRuns, watch.baseline())
+                                && driver.findImmediateFailure() == null));
+    }
+
+    /** Sends the requests with the faults of the watch. The control of {@code pacingSeries} sends as many without faults, and no sooner. */
+    private Series sendSeries(boolean isWholeSystem, @Nullable Series pacingSeries)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        lease.sandbox().closeHungConnections();
+        executor.executeScenario(watch.createSetup(isWholeSystem, driver.hasRestartableState()));
+        FaultSet faults = pacingSeries == null ? watch.getFaults() : FaultSet.EMPTY;
+        Series series = new Series(new ArrayList<>(), environment.time.getNanos(), new ArrayList<>());
+        Observation run = driver.executeRun(faults, watch.mode());
+        series.results().addAll(driver.getLatestResult().earlierResults());
+        while (true) {
+            series.results().add(driver.getLatestResult());
+            if (pacingSeries != null
+                    && series.endTimes().size() < pacingSeries.endTimes().size()) {
+                awaitTime(series, pacingSeries.endTimes().get(series.endTimes().size()));
+            }
+            series.endTimes().add(environment.time.measureTimeSince(series.startNanos()));
+            if (run.failure() != null || watch.mode() != RunMode.BURST || !needsRun(series, pacingSeries)) {
+                return series;
+            }
+            run = driver.continueBurst(faults);
+        }
+    }
+
+    private boolean needsRun(Series series, @Nullable Series pacingSeries) {
+        return pacingSeries != null
+                ? series.results().size() < pacingSeries.results().size()
+                : series.results().size() < RepeatPolicy.DETECTION_PASS_COUNT
+                        && driver.getRequestCount() + driver.countPhases()
+                                < environment.getProfile().getRequestLimit(attempt.experiment())
+                        && environment
+                                        .time
+                                        .measureTimeSince(series.startNanos())
+                                        .compareTo(BURST_TIME_LIMIT)
+                                < 0;
+    }
+
+    private void awaitTime(Series series, Duration timeSinceStart) throws TargetException, InterruptedException {
+        attempt.awaitTime(timeSinceStart.minus(environment.time.measureTimeSince(series.startNanos())));
+    }
+
+    /** After {@code hasRestarted}, no check may read what earlier runs have stored, since the memory of a process is no durable store. */
+    private @Nullable FailedRun findFailureAfter(Series series, boolean hasRestarted)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        Observation cause = series.listRuns().stream()
+                .max(Comparator.comparingInt(run -> run.firedFaults().size()))
+                .orElseThrow();
+        Observation laterRun;
+        if (hasRestarted) {
+            laterRun = driver.findFailureAfterRestart(
+                    environment.file.usesRunId() ? RunMode.RECOVERING : RunMode.CHECK_IGNORED);
+        } else if (watch.mode().repeatsRequest()) {
+            laterRun = driver.findUnrecoveredRequest();
+            cause = cause.withoutDelays();
+        } else {
+            laterRun = driver.findFailingRequest(RunMode.RECOVERING, driver.closesConnections());
+        }
+        if (laterRun != null) {
+            return new FailedRun(cause.withLaterFailure(laterRun));
+        }
+        return hasRestarted ? null : repeatChecks(series);
+    }
+
+    private @Nullable FailedRun findControlFailure(Series pacingSeries, @Nullable Duration checkTime)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        Series control = sendSeries(true, pacingSeries);
+        Observation failedRun =
+                control.getLastRun().failure() == null ? driver.findImmediateFailure() : control.getLastRun();
+        if (failedRun != null || checkTime == null) {
+            return failedRun == null ? null : new FailedRun(failedRun);
+        }
+        awaitTime(control, checkTime);
+        return repeatChecks(control);
+    }
+
+    /** The requests without faults may have committed what a run has left. The latest run comes first, since the state of others may have expired. */
+    private @Nullable FailedRun repeatChecks(Series series)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        if (!environment.file.usesRunId() || environment.getProfile().hasLatestOnlyCheck(attempt.experiment())) {
+            return null;
+        }
+        Duration checkTime = environment.time.measureTimeSince(series.startNanos());
+        for (int laterRunCount = 0; laterRunCount < series.results().size(); laterRunCount++) {
+            RunResult result = series.results().get(series.results().size() - 1 - laterRunCount);
+            Failure failure = result.run().failure() == null
+                            && !attempt.hasExpiredCheck(
+                                    watch.mode(), result.check().getAge())
+                    ? environment.executor.checks.repeatCheck(attempt, result.check())
+                    : null;
+            attempt.checkCurrent();
+            if (failure != null) {
+                environment.executor.crashRecovery.requireRestarts(lease.sandbox(), failure);
+                // An exit may be why the check has failed.
+                Failure exit = environment.executor.findUntracedFailure(lease, null, List.of());
+                return new FailedRun(
+                        result.run().withFailure(Objects.requireNonNullElse(exit, failure)), laterRunCount, checkTime);
+            }
+        }
+        return null;
+    }
+}
