@@ -12,6 +12,7 @@ import java.io.Writer;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -356,6 +357,22 @@ class CampaignDriverTest {
                 "--scope=instances");
 
         assertThat(hadReport).as("at the last call of the coordinator").isTrue();
+    }
+
+    @Test
+    void unchangedReportOfAFinishedPartIsNotReplaced() throws IOException {
+        runLdfi("run", mesh, "--scope=instances", "--output", output);
+        Path report = output.resolve("parts/play.instances/junit.xml");
+        Path link = Files.createLink(directory.resolve("link"), report);
+        Files.setLastModifiedTime(report, FileTime.fromMillis(0));
+        Path damaged = Files.writeString(output.resolve("parts/play.instances/summary.md"), "damaged");
+        Files.delete(output.resolve("parts/browse.instances/result.json"));
+
+        runCampaign((request, call) -> call.get(), "--scope=instances");
+
+        assertThat(Files.isSameFile(report, link)).isTrue();
+        assertThat(Files.getLastModifiedTime(report).toMillis()).isPositive();
+        assertThat(damaged).content().doesNotContain("damaged");
     }
 
     @Test
