@@ -47,3 +47,17 @@ two ids and the second one. Keeping the numbers would also give each request its
 It is a field of the cause, and part of the problem's id too, since the terminal offers problem ids for acceptance first. Comparing reasons with the baseline's
 was rejected: it sees only the representative set, and only with a baseline. Running the final check after a failure with its spans would have broken the
 inferred model of every other target, so the verdict goes into `reason`, and the model computes the same text from the check that it has learned.
+
+## Why the other shared and split ids stay
+
+An id is a function of one run, so that a replay, a rerun and the next night agree on it. Each case below has two systems that give such a function the same input and need different answers.
+
+| case | one defect, which must keep its id | two defects |
+| --- | --- | --- |
+| Two queries of one table | A release adds a column to the query. | Another query of that table fails. |
+| A name before the colon of a key | `alice:cart` and `bob:cart` | `shop:cart` and `admin:cart` |
+| A word beside a masked path segment | `/items/17` and `/items/blue-shirt` | `/items/17` and `/items/featured` |
+| A call that fails after the faulted one | An error report that the caller ignores | A broken fallback; [this was tried](bugs/broken-fallbacks-share-id.md) |
+
+Pins compare the statements and the failed calls, where a change asks for a new acceptance and renames nothing. The two ids of a spent retry budget under two searches have no such argument: the inferred search knows the budget from its model,
+and a single trace does not show it. One id would have to drop that cause, and merge it with the failures of the calls that it refuses.

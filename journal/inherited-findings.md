@@ -29,5 +29,15 @@ Reconstruction alone was not enough:
 ## What remains
 
 The failed attempts in a log of format 6 or earlier cannot be attributed. A snapshot holds their result, so this affects only an embedded log, and the entries
-after the last snapshot of a killed cluster. A notice says so. Replaying the old results on the new search could guess the experiment of a task id, but a wrong
-guess would publish a finding that does not replay, so that was not built. The test is marked as an expected failure.
+after the last snapshot of a killed cluster. A notice says so. The test is marked as an expected failure.
+
+**Tried: take the experiment of a task id from the new search.** Such an attempt holds only that id, the worker and the target's message. One target command, which exits under three pairs of faults, ran under 0.6.0 and under 0.7.0 with two workers.
+Both ran the same 115 experiments, but under other ids:
+
+| search | task ids of 124 that differ between the logs | the three exits in 0.6.0 | in 0.7.0 |
+| --- | --- | --- | --- |
+| `whole-run` | 106 | 74, 81, 87 | 73, 80, 86 |
+| `inferred` | 10, including the six that 0.6.0 does not name | 75, 82, 88 | 75, 82, 88 |
+
+So the first would have published three wrong sets, and the second matched only in this small case; the confirmations had other ids in both. The test would pass all the same, because its old log comes from the current search. A guess is
+safe only once it has run, which is what the new search does. No sound fix exists without the old search's code.
