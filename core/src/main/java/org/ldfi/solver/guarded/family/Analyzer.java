@@ -50,7 +50,7 @@ final class Analyzer {
         evaluator = new Evaluator(program, graph);
         attributeRanking = new AttributeRanking(program);
         maxCounts = new MaxCounts(program, graph);
-        counterBounds = new CounterBounds(program, graph);
+        counterBounds = new CounterBounds(evaluator);
         maxCoverWindowCount =
                 program.targetThresholdCount <= FEW_THRESHOLD_COUNT ? Integer.MAX_VALUE : FEW_WINDOW_COUNT;
     }

@@ -54,10 +54,10 @@ final class CounterBounds {
     private int atLeast;
     private int timeCount;
 
-    CounterBounds(Program program, RunGraph graph) {
-        this.program = program;
-        this.graph = graph;
-        guardedWrites = new GuardedWrites(program, graph);
+    CounterBounds(Evaluator evaluator) {
+        program = evaluator.program;
+        graph = evaluator.graph;
+        guardedWrites = new GuardedWrites(evaluator);
     }
 
     /** Returns the part of {@code windows} that the runs of {@code roots} leave. */

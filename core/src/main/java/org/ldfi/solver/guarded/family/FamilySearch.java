@@ -40,7 +40,7 @@ public final class FamilySearch {
     private static final int INTS_PER_WORK_UNIT = 16;
 
     /** An undecided family takes further analyses, so its sets are enumerated if that costs less than this many. */
-    private static final double ANALYSES_PER_ENUMERATION = 1.5;
+    private static final double ANALYSES_PER_ENUMERATION = 5;
 
     /** The weight of each visit in the moving average of their work. */
     private static final double ANALYSIS_WEIGHT = 0.25;

@@ -3,175 +3,224 @@ package org.ldfi.solver.guarded.family;
 import static org.ldfi.solver.guarded.family.RunGraph.MAX_MS;
 import static org.ldfi.solver.guarded.family.RunGraph.START;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Bits;
 import org.ldfi.lineage.graph.ResultTable;
+import org.ldfi.solver.guarded.family.Timing.Range;
 
 /**
  * Decides whether a run can add twice to a counter that handlers test for zero first, as an idempotent write does. No addition precedes a
  * false test of that kind, so two such writes must tie. Windows cannot show that, since they mix the times of all runs.
+ *
+ * <p>Timeouts and backoffs put the times of a write into a few narrow ranges, which are far apart. So a slot has several {@link Timing}s.
  */
 final class GuardedWrites {
-    /** Stands for a time that has no bound, with either sign. */
-    private static final long UNBOUNDED = MAX_MS;
+    private static final int MAX_TIMING_COUNT = 8;
 
-    private static final int WORD_COUNT = 6;
+    /** Past this many slots in one call, each further slot has a single range of durations. Most of a large graph may precede a write. */
+    private static final int MAX_VISIT_COUNT = 2000;
 
-    /**
-     * The runs of a slot that have an addition. The bounds hold for those with exactly one. Each counts from the slot's start or its end.
-     *
-     * @param additionMs an upper bound on the time of the addition
-     * @param testMs a lower bound on the time of the last false test
-     */
-    private record Writes(
-            boolean mayAdd,
-            boolean mayAddTwice,
-            long additionMs,
-            long additionFromEndMs,
-            long testMs,
-            long testFromEndMs) {
-        static final Writes NONE = new Writes(false, false, -UNBOUNDED, -UNBOUNDED, UNBOUNDED, UNBOUNDED);
-        static final Writes ANY = new Writes(true, true, UNBOUNDED, UNBOUNDED, -UNBOUNDED, -UNBOUNDED);
+    /** The key of a slot's durations. The lower keys are those of the counters, and the higher ones belong to other classes. */
+    private static final int DURATIONS_KEY = -2;
 
-        Writes unite(Writes other) {
-            return new Writes(
-                    mayAdd || other.mayAdd,
-                    mayAddTwice || other.mayAddTwice,
-                    Math.max(additionMs, other.additionMs),
-                    Math.max(additionFromEndMs, other.additionFromEndMs),
-                    Math.min(testMs, other.testMs),
-                    Math.min(testFromEndMs, other.testFromEndMs));
-        }
-    }
+    /** Stands for the timings of a slot with a run that may add twice. */
+    private static final int MAY_ADD_TWICE = START;
+
+    private static final Range UNTIL_ZERO = new Range(-MAX_MS, 0);
+    private static final List<Timing> UNGUARDED_ADDITION = List.of(new Timing(Range.ZERO, 0, UNTIL_ZERO, UNTIL_ZERO));
 
     private final Program program;
     private final RunGraph graph;
+    private final ActiveFaults sharedFaults;
     private int counterIndex;
+    private int maxTimingCount;
+    private int visitCount;
 
-    GuardedWrites(Program program, RunGraph graph) {
-        this.program = program;
-        this.graph = graph;
+    GuardedWrites(Evaluator evaluator) {
+        program = evaluator.program;
+        graph = evaluator.graph;
+        sharedFaults = evaluator.sharedFaults;
     }
 
-    /** Requires a slot that is no addition or test. */
+    /** Requires a slot of the last evaluation that is no addition or test. */
     boolean mayAddTwice(int slot, int counter) {
         counterIndex = counter;
-        return findWrites(slot).mayAddTwice;
+        visitCount = 0;
+        // One timing for each slot is far quicker, and often enough.
+        maxTimingCount = 1;
+        if (findWrites(slot) != null) {
+            return false;
+        }
+        maxTimingCount = MAX_TIMING_COUNT;
+        return findWrites(slot) == null;
     }
 
-    private Writes findWrites(int slot) {
+    /** Returns the timings of the runs of {@code slot} with one addition, or null if a run may have two. */
+    private @Nullable List<Timing> findWrites(int slot) {
         if ((graph.getCounterFilter(slot) >> counterIndex & 1) == 0) {
-            return Writes.NONE;
+            return List.of();
         }
-        // The keys from -1 up belong to the other values of a slot.
-        int key = -2 - counterIndex;
+        int key = DURATIONS_KEY - 2 * counterIndex - (maxTimingCount == 1 ? 1 : 2);
         int stored = graph.findValue(slot, key);
         if (stored != MemoTable.ABSENT) {
-            return new Writes(
-                    graph.read(stored) != 0,
-                    graph.read(stored + 1) != 0,
-                    graph.read(stored + 2),
-                    graph.read(stored + 3),
-                    graph.read(stored + 4),
-                    graph.read(stored + 5));
+            return stored == MAY_ADD_TWICE ? null : Timing.readTimings(graph, stored);
         }
-        Writes writes = Writes.NONE;
+        List<Timing> writes = new ArrayList<>();
         for (int operation = graph.getFirstOperation(slot);
-                operation != START && !writes.mayAddTwice;
+                operation != START;
                 operation = graph.getNextOperation(operation)) {
-            writes = writes.unite(composeWrites(operation));
+            if (!addWrites(writes, operation)) {
+                graph.storeValue(slot, key, MAY_ADD_TWICE);
+                return null;
+            }
         }
-        stored = graph.allocate(WORD_COUNT);
-        int[] words = {
-            writes.mayAdd ? 1 : 0,
-            writes.mayAddTwice ? 1 : 0,
-            (int) writes.additionMs,
-            (int) writes.additionFromEndMs,
-            (int) writes.testMs,
-            (int) writes.testFromEndMs
-        };
-        graph.writeRange(stored, words, WORD_COUNT);
-        graph.storeValue(slot, key, stored);
+        graph.storeValue(slot, key, Timing.storeTimings(graph, writes));
         return writes;
     }
 
-    private Writes composeWrites(int operation) {
-        Writes left = findWrites(graph.getLeft(operation));
-        Writes right = findRightWrites(operation);
-        if (!left.mayAdd && !right.mayAdd) {
-            return Writes.NONE;
-        } else if (left.mayAddTwice
-                || right.mayAddTwice
-                || (left.mayAdd && right.mayAdd && mayTie(operation, left, right))) {
-            return Writes.ANY;
+    /** Returns false if a run of {@code operation} may add twice. */
+    private boolean addWrites(List<Timing> writes, int operation) {
+        List<Timing> leftWrites = findWrites(graph.getLeft(operation));
+        List<Timing> rightWrites = leftWrites == null ? null : findRightWrites(operation);
+        if (leftWrites == null || rightWrites == null || mayTie(operation, leftWrites, rightWrites)) {
+            return false;
         }
-        long minMs = graph.getOperationMinMs(operation);
-        long maxMs = graph.getOperationMaxMs(operation);
+        if (!leftWrites.isEmpty()) {
+            addRuns(writes, operation, leftWrites, findDurations(graph.getRight(operation)), true);
+        }
+        if (!rightWrites.isEmpty()) {
+            addRuns(writes, operation, findDurations(graph.getLeft(operation)), rightWrites, false);
+        }
+        return true;
+    }
+
+    private void addRuns(List<Timing> writes, int operation, List<Timing> lefts, List<Timing> rights, boolean isLeft) {
         boolean isSequence = graph.getOperator(operation) == RunGraph.SEQUENCE;
-        Writes composed = Writes.NONE;
-        if (left.mayAdd) {
-            long gapMs = (long) graph.getDelayMs(operation) + graph.getTailMs(operation);
-            int second = graph.getRight(operation);
-            composed = new Writes(
-                    true,
-                    false,
-                    left.additionMs,
-                    raiseBound(left.additionFromEndMs, isSequence ? -gapMs - graph.getMinMs(second) : 0),
-                    left.testMs,
-                    isSequence
-                            ? lowerBound(left.testFromEndMs, gapMs + graph.getMaxMs(second))
-                            : lowerBound(left.testMs, maxMs));
+        int delayMs = graph.getDelayMs(operation);
+        Range tail = Range.ZERO.addConstant(graph.getTailMs(operation));
+        for (Timing left : lefts) {
+            for (Timing right : rights) {
+                Range duration = composeDurations(operation, left, right);
+                if (duration == null) {
+                    continue;
+                }
+                Range write = isLeft
+                        ? left.write()
+                        : (isSequence ? right.write().add(left.duration()) : right.write()).addConstant(delayMs);
+                Range writeFromEnd = write.subtract(duration);
+                if (isSequence) {
+                    Range fromRightEnd = isLeft
+                            ? left.writeFromEnd().subtract(right.duration().addConstant(delayMs))
+                            : right.writeFromEnd();
+                    writeFromEnd = writeFromEnd.intersect(fromRightEnd.subtract(tail));
+                } else if (isLeft) {
+                    writeFromEnd = writeFromEnd.intersect(left.writeFromEnd().add(UNTIL_ZERO));
+                }
+                long neededFaults = left.neededFaults() | right.neededFaults();
+                Timing.addTiming(writes, new Timing(duration, neededFaults, write, writeFromEnd), maxTimingCount);
+            }
         }
-        if (right.mayAdd) {
-            long additionMs = graph.getMaxStartMs(operation) == MAX_MS
-                    ? UNBOUNDED
-                    : raiseBound(right.additionMs, graph.getMaxStartMs(operation));
-            long testMs = lowerBound(right.testMs, -graph.getMinStartMs(operation));
-            composed = composed.unite(new Writes(
-                    true,
-                    false,
-                    additionMs,
-                    isSequence
-                            ? raiseBound(right.additionFromEndMs, -graph.getTailMs(operation))
-                            : raiseBound(additionMs, -minMs),
-                    testMs,
-                    isSequence
-                            ? lowerBound(right.testFromEndMs, graph.getTailMs(operation))
-                            : lowerBound(testMs, maxMs)));
+    }
+
+    /** Returns the durations of the runs of {@code operation} whose operands have these timings, or null if there is no such run. */
+    private @Nullable Range composeDurations(int operation, Timing left, Timing right) {
+        if (!sharedFaults.mayHaveFaults(left.neededFaults() | right.neededFaults())) {
+            return null;
         }
-        return composed;
+        Range duration = new Range(graph.getOperationMinMs(operation), graph.getOperationMaxMs(operation));
+        int operator = graph.getOperator(operation);
+        Range end = right.duration().addConstant(graph.getDelayMs(operation));
+        if (operator == RunGraph.SEQUENCE) {
+            duration = duration.intersect(left.duration().add(end).addConstant(graph.getTailMs(operation)));
+        } else if (operator == RunGraph.PARALLEL) {
+            duration = duration.intersect(new Range(
+                    Math.max(left.duration().minMs(), end.minMs()),
+                    Math.max(left.duration().maxMs(), end.maxMs())));
+        }
+        boolean isInTime = operator == RunGraph.LATE
+                && graph.getFirstOperation(graph.getRight(operation)) != START
+                && right.duration().maxMs() < Math.min(MAX_MS, graph.getLimitMs(operation) + 1);
+        return isInTime || duration.isEmpty() ? null : duration;
+    }
+
+    /** Returns timings that cover all runs of {@code slot}. */
+    private List<Timing> findDurations(int slot) {
+        Range range = new Range(graph.getMinMs(slot), graph.getMaxMs(slot));
+        Timing whole = Timing.ofDuration(range, graph.getNeededFaults(slot));
+        if (maxTimingCount == 1 || range.maxMs() - range.minMs() <= whole.getResolutionMs()) {
+            return List.of(whole);
+        }
+        int stored = graph.findValue(slot, DURATIONS_KEY);
+        if (stored != MemoTable.ABSENT) {
+            return Timing.readTimings(graph, stored);
+        } else if (++visitCount > MAX_VISIT_COUNT) {
+            return List.of(whole);
+        }
+        List<Timing> durations = new ArrayList<>();
+        for (int operation = graph.getFirstOperation(slot);
+                operation != START;
+                operation = graph.getNextOperation(operation)) {
+            List<Timing> rights = findDurations(graph.getRight(operation));
+            for (Timing left : findDurations(graph.getLeft(operation))) {
+                for (Timing right : rights) {
+                    Range duration = composeDurations(operation, left, right);
+                    if (duration != null) {
+                        Timing.addTiming(
+                                durations,
+                                Timing.ofDuration(duration, left.neededFaults() | right.neededFaults()),
+                                maxTimingCount);
+                    }
+                }
+            }
+        }
+        graph.storeValue(slot, DURATIONS_KEY, Timing.storeTimings(graph, durations));
+        return durations;
     }
 
     /** Returns whether the addition of each operand may be no earlier than the false test of the other. */
-    private boolean mayTie(int operation, Writes left, Writes right) {
+    private boolean mayTie(int operation, List<Timing> leftWrites, List<Timing> rightWrites) {
         boolean isSequence = graph.getOperator(operation) == RunGraph.SEQUENCE;
-        long delayMs = graph.getDelayMs(operation);
-        return delayMs == MAX_MS
-                || (lowerBound(right.testMs, -delayMs) <= (isSequence ? left.additionFromEndMs : left.additionMs)
-                        && (isSequence ? left.testFromEndMs : left.testMs) <= raiseBound(right.additionMs, delayMs));
+        for (Timing left : leftWrites) {
+            for (Timing right : rightWrites) {
+                Range rightWrite = right.write().addConstant(graph.getDelayMs(operation));
+                if (rightWrite.measureGapMs(isSequence ? left.writeFromEnd() : left.write()) == 0
+                        && composeDurations(operation, left, right) != null) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
-    private Writes findRightWrites(int operation) {
+    private @Nullable List<Timing> findRightWrites(int operation) {
         int shapeId = graph.getShapeId(operation);
         if (shapeId != Shape.NO_ID && !Bits.get(program.shapesByCounter[counterIndex], shapeId)) {
-            return Writes.NONE;
+            return List.of();
         }
-        Writes writes;
+        List<Timing> writes;
         if (shapeId == Shape.NO_ID || !program.shapes[shapeId].isLeaf()) {
             writes = findWrites(graph.getRight(operation));
         } else {
-            writes = program.shapes[shapeId].kind == Shape.Kind.COUNTER_ADD
-                    ? new Writes(true, false, 0, 0, -UNBOUNDED, -UNBOUNDED)
-                    : Writes.NONE;
+            writes = program.shapes[shapeId].kind == Shape.Kind.COUNTER_ADD ? UNGUARDED_ADDITION : List.of();
         }
-        if (!writes.mayAdd
+        if (writes == null
+                || writes.isEmpty()
                 || graph.getOperator(operation) != RunGraph.SEQUENCE
                 || !endsWithFalseTest(graph.getLeft(operation))) {
             return writes;
         }
-        long testMs = Math.max(writes.testMs, -graph.getDelayMs(operation));
-        long testFromEndMs =
-                Math.max(writes.testFromEndMs, lowerBound(testMs, graph.getMaxMs(graph.getRight(operation))));
-        return new Writes(true, writes.mayAddTwice, writes.additionMs, writes.additionFromEndMs, testMs, testFromEndMs);
+        Range afterTest = new Range(-graph.getDelayMs(operation), MAX_MS);
+        List<Timing> guarded = new ArrayList<>(writes.size());
+        for (Timing timing : writes) {
+            guarded.add(new Timing(
+                    timing.duration(),
+                    timing.neededFaults(),
+                    timing.write().intersect(afterTest),
+                    timing.writeFromEnd().intersect(afterTest.subtract(timing.duration()))));
+        }
+        return guarded;
     }
 
     /** Returns whether each run of {@code prefix} ends with a test that finds the counter at zero. */
@@ -188,15 +237,5 @@ final class GuardedWrites {
             }
         }
         return prefix != START;
-    }
-
-    /** Adds {@code changeMs} to an upper bound. */
-    private static long raiseBound(long boundMs, long changeMs) {
-        return boundMs == UNBOUNDED ? UNBOUNDED : Math.max(1 - UNBOUNDED, Math.min(UNBOUNDED, boundMs + changeMs));
-    }
-
-    /** Subtracts {@code changeMs}, which may be saturated, from a lower bound. */
-    private static long lowerBound(long boundMs, long changeMs) {
-        return boundMs == -UNBOUNDED || changeMs >= MAX_MS ? -UNBOUNDED : -raiseBound(-boundMs, changeMs);
     }
 }

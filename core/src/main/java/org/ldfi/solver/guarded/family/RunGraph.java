@@ -227,12 +227,12 @@ final class RunGraph {
         writeMask(leaf + SLOT_UNDECIDED_TESTS, 1L << threshold);
     }
 
-    private void writeMask(int reference, long mask) {
+    void writeMask(int reference, long mask) {
         memory[reference] = (int) mask;
         memory[reference + 1] = (int) (mask >>> Integer.SIZE);
     }
 
-    private long readMask(int reference) {
+    long readMask(int reference) {
         return Integer.toUnsignedLong(memory[reference]) | (long) memory[reference + 1] << Integer.SIZE;
     }
 

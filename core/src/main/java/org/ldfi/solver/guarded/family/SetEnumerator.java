@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Keys;
 import org.ldfi.lineage.graph.ResultTable;
@@ -19,15 +20,6 @@ import org.ldfi.solver.guarded.family.LaneRun.Step;
  * that fails is minimal. For the same reason, its last fault must be one that the run of the others reaches. One thread uses an instance.
  */
 final class SetEnumerator {
-    /** A family with at most this many sets is always enumerated. Deriving that many also updates the estimate for a larger one. */
-    private static final int SAMPLE_SET_COUNT = 4;
-
-    /** The weight of each derivation in {@link #setWork}. */
-    private static final double SET_WEIGHT = 1.0 / 16;
-
-    /** The work of listing a set and looking up its effect. */
-    private static final int WORK_PER_SET = 100;
-
     private static final int PASSING_KEY_CAPACITY = 1 << 16;
 
     /** Each set with one fault of each factor fails for {@code classes}. */
@@ -44,22 +36,16 @@ final class SetEnumerator {
 
     private record Failure(Cause cause, BitSet classes) {}
 
-    /** The sets have {@code chosen}, and one of {@code candidates}. */
-    private record Prefix(List<FaultTrie> chosen, FaultTrie candidates) {}
-
     private final Program program;
     private final LaneEvaluator evaluator;
     private final LaneCauses causes;
     private final LaneEffects effects;
+    private final SetBudget budget = new SetBudget();
     private final MemoTable passingKeys = new MemoTable(PASSING_KEY_CAPACITY);
     private final List<Product> products = new ArrayList<>();
     private final List<UndeterminedSet> undeterminedSets = new ArrayList<>();
     private final List<UntracedSet> untracedSets = new ArrayList<>();
     private boolean seeksHypotheses;
-
-    /** The moving average of the work of one set. */
-    private double setWork = 1000;
-
     private boolean isSupported;
 
     /** @param maxSize the memory for caches, in ints */
@@ -73,18 +59,19 @@ final class SetEnumerator {
 
     /** Returns the {@link LaneEvaluator#getWork} so far. */
     long getWork() {
-        return evaluator.getWork();
+        return evaluator.getWork() + budget.getListingWork();
     }
 
     /** Returns the failing or else the undetermined sets of {@code family}, or null if they would probably take more than {@code maxWork}. */
     @Nullable
     Result enumerateSets(Family family, boolean listsUndeterminedSets, double maxWork) {
         seeksHypotheses = listsUndeterminedSets;
+        budget.startFamily(maxWork);
         products.clear();
         untracedSets.clear();
         undeterminedSets.clear();
         try {
-            return isSupported && !hasPoolOfInstances(family) && collectProducts(family, maxWork)
+            return isSupported && !hasPoolOfInstances(family) && collectProducts(family)
                     ? new Result(List.copyOf(products), List.copyOf(untracedSets), List.copyOf(undeterminedSets))
                     : null;
         } catch (LaneTimes.UnsupportedRunException exception) {
@@ -97,77 +84,90 @@ final class SetEnumerator {
         return family.factors().stream().anyMatch(factor -> program.sharedFaults.holdsInstances(factor.faults()));
     }
 
-    private boolean collectProducts(Family family, double maxWork) {
+    private boolean collectProducts(Family family) {
         List<Factor> factors = new ArrayList<>(family.factors());
-        factors.sort(Comparator.comparing((Factor factor) -> !factor.isPool() && !factor.isFixed())
+        factors.sort(Comparator.comparing(SetEnumerator::isOpenRegion)
                 .thenComparingDouble(factor -> factor.faults().size / factor.count()));
-        Factor last = factors.get(factors.size() - 1);
-        double setsPerCandidate = countCombinations(last.faults().size - 1, last.count() - 1) / last.count();
-        for (Factor factor : factors.subList(0, factors.size() - 1)) {
-            setsPerCandidate *= countCombinations(factor.faults().size, factor.count());
-        }
+        LaneMask lanes = LaneMask.ofClasses(family.classes(), evaluator.arrays.laneCount);
         // Most faults of a large region are below retries that no run makes.
-        double minCandidateCount = last.isPool() ? last.faults().size : Math.sqrt(last.faults().size);
-        if (!isAffordable(setsPerCandidate * minCandidateCount, maxWork)) {
+        if (!budget.allowsSets(countSets(factors, faults -> Math.sqrt(faults.size)))) {
             return false;
         }
-        List<Prefix> prefixes = new ArrayList<>();
-        listPrefixes(factors, 0, factors.get(0), new ArrayList<>(), prefixes);
-        LaneMask lanes = LaneMask.ofClasses(family.classes(), evaluator.arrays.laneCount);
-        if (!last.isPool() && !prefixes.isEmpty() && !isAffordable(setsPerCandidate * last.faults().size, maxWork)) {
-            double maxCount = maxWork / setWork / setsPerCandidate;
-            if (countReachedFaults(deriveRun(prefixes.get(0).chosen, lanes), last.faults(), lanes, maxCount)
-                    > maxCount) {
+        if (!budget.allowsSets(countSets(factors, faults -> faults.size))) {
+            List<FaultTrie> chosen = new ArrayList<>();
+            for (Factor factor : factors) {
+                if (!isOpenRegion(factor)) {
+                    chosen.addAll(factor.faults().listSingletons().subList(0, factor.count()));
+                }
+            }
+            LaneRun run = deriveRun(chosen, lanes);
+            double maxCount = budget.getMaxSetCount();
+            if (!budget.allowsSets(countSets(
+                    factors,
+                    faults -> Math.max(
+                            Math.min(SetBudget.MIN_SET_COUNT, faults.size),
+                            countReachedFaults(run, faults, lanes, maxCount))))) {
                 return false;
             }
         }
-        for (int index = 0; index < prefixes.size(); index++) {
-            List<FaultTrie> candidates = listCandidates(prefixes.get(index), lanes);
-            double setCount = index == 0 ? setsPerCandidate * candidates.size() : 0;
-            if (!deriveSets(prefixes.get(index).chosen, candidates, lanes, setCount, maxWork)) {
-                return false;
+        return deriveSupersets(new ArrayList<>(), factors, lanes);
+    }
+
+    private static boolean isOpenRegion(Factor factor) {
+        return !factor.isPool() && !factor.isFixed();
+    }
+
+    private static double countSets(List<Factor> factors, ToDoubleFunction<FaultTrie> countRegionFaults) {
+        double setCount = 1;
+        for (Factor factor : factors) {
+            double size =
+                    isOpenRegion(factor) ? countRegionFaults.applyAsDouble(factor.faults()) : factor.faults().size;
+            for (int index = 0; index < factor.count(); index++) {
+                setCount *= Math.max(1, (size - index) / (index + 1));
             }
+        }
+        return setCount;
+    }
+
+    /**
+     * Derives each set with {@code chosen} and the faults that {@code factors} supply, of which the open regions are last. If the run of
+     * {@code chosen} reaches none of a set's further faults, the set has that run. So the next fault is a reached one of any region.
+     */
+    private boolean deriveSupersets(List<FaultTrie> chosen, List<Factor> factors, LaneMask lanes) {
+        Factor first = factors.get(0);
+        if (factors.size() == 1 && first.count() == 1) {
+            return deriveSets(chosen, listCandidates(chosen, first.faults(), lanes), lanes);
+        }
+        LaneRun run = isOpenRegion(first) ? deriveRun(chosen, lanes) : null;
+        List<Factor> remaining = new ArrayList<>(factors);
+        for (int index = 0; index < (run == null ? 1 : factors.size()); index++) {
+            Factor factor = factors.get(index);
+            FaultTrie later = factor.faults();
+            for (FaultTrie fault : (run == null ? later : findReachedFaults(run, later, lanes)).listSingletons()) {
+                later = later.subtract(fault);
+                List<Factor> further = new ArrayList<>(remaining);
+                further.set(index, new Factor(later, factor.count() - 1));
+                further.removeIf(other -> other.count() == 0);
+                chosen.add(fault);
+                if (later.size >= factor.count() - 1 && !deriveSupersets(chosen, further, lanes)) {
+                    return false;
+                }
+                chosen.remove(chosen.size() - 1);
+            }
+            if (later.size < factor.count()) {
+                break;
+            }
+            remaining.set(index, new Factor(later, factor.count()));
         }
         return true;
     }
 
-    private boolean isAffordable(double setCount, double maxWork) {
-        return setCount <= SAMPLE_SET_COUNT || setCount * setWork <= maxWork;
-    }
-
-    private static double countCombinations(double size, int count) {
-        return count == 0 ? 1 : countCombinations(size - 1, count - 1) * size / count;
-    }
-
-    /** @param remaining what is left to choose of the factor at {@code index} */
-    private static void listPrefixes(
-            List<Factor> factors, int index, Factor remaining, List<FaultTrie> chosen, List<Prefix> prefixes) {
-        if (remaining.count() == 0) {
-            listPrefixes(factors, index + 1, factors.get(index + 1), chosen, prefixes);
-        } else if (remaining.count() == 1 && index == factors.size() - 1) {
-            prefixes.add(new Prefix(List.copyOf(chosen), remaining.faults()));
-        } else {
-            FaultTrie later = remaining.faults();
-            for (FaultTrie fault : remaining.faults().listSingletons()) {
-                later = remaining.count() == 1 ? later : later.subtract(fault);
-                if (later.size >= remaining.count() - 1) {
-                    chosen.add(fault);
-                    listPrefixes(factors, index, new Factor(later, remaining.count() - 1), chosen, prefixes);
-                    chosen.remove(chosen.size() - 1);
-                }
-            }
+    private List<FaultTrie> listCandidates(List<FaultTrie> chosen, FaultTrie faults, LaneMask lanes) {
+        if (faults.size <= 2) {
+            return faults.listSingletons();
         }
-    }
-
-    private List<FaultTrie> listCandidates(Prefix prefix, LaneMask lanes) {
-        if (prefix.candidates.size <= 2) {
-            return prefix.candidates.listSingletons();
-        }
-        LaneRun run = deriveRun(prefix.chosen, lanes);
-        return (prefix.candidates.holdsSharedFaults()
-                        ? prefix.candidates
-                        : findReachedFaults(run, prefix.candidates, lanes))
-                .listSingletons();
+        LaneRun run = deriveRun(chosen, lanes);
+        return (faults.holdsSharedFaults() ? faults : findReachedFaults(run, faults, lanes)).listSingletons();
     }
 
     /** Returns about the size of {@link #findReachedFaults}, or any number above {@code maxCount}. */
@@ -206,17 +206,15 @@ final class SetEnumerator {
         return reached;
     }
 
-    /** Returns false if the first of {@code candidates} show that {@code setCount} sets would take more than {@code maxWork}. */
-    private boolean deriveSets(
-            List<FaultTrie> chosen, List<FaultTrie> candidates, LaneMask lanes, double setCount, double maxWork) {
+    /** Derives the sets with {@code chosen} and one of {@code candidates}. Returns false once they exceed the budget. */
+    private boolean deriveSets(List<FaultTrie> chosen, List<FaultTrie> candidates, LaneMask lanes) {
         LaneCounters.Crossing[] guess = evaluator.counters.copyCrossings();
         Map<Failure, FaultTrie> faultsByFailure = new LinkedHashMap<>();
         List<FaultTrie> faults = new ArrayList<>(chosen);
-        for (int index = 0; index < candidates.size(); index++) {
-            if (index <= SAMPLE_SET_COUNT && !isAffordable(setCount, index == 0 ? maxWork : 2 * maxWork)) {
+        for (FaultTrie candidate : candidates) {
+            if (budget.isExceeded()) {
                 return false;
             }
-            FaultTrie candidate = candidates.get(index);
             long startWork = evaluator.getWork();
             faults.add(candidate);
             LaneRun run =
@@ -244,7 +242,7 @@ final class SetEnumerator {
                 }
             }
             faults.remove(faults.size() - 1);
-            setWork += SET_WEIGHT * (WORK_PER_SET + evaluator.getWork() - startWork - setWork);
+            budget.addSet(evaluator.getWork() - startWork);
         }
         faultsByFailure.forEach((failure, lastFactor) -> {
             List<FaultTrie> factors = new ArrayList<>(chosen);

@@ -1,24 +1,14 @@
 package org.ldfi.solver.guarded.family;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.ldfi.solver.guarded.family.Programs.listFaults;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.ldfi.differential.OptionsBuilder;
-import org.ldfi.differential.ParallelCampaign;
-import org.ldfi.lineage.graph.Lineage;
-import org.ldfi.lineage.graph.proto.LineageDelta;
-import org.ldfi.mesh.Mesh;
-import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.meshfile.MeshFile;
 import org.ldfi.model.Fault;
-import org.ldfi.solver.Search;
-import org.ldfi.solver.SearchOptions;
-import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.guarded.family.Family.Factor;
 
 class FamilyListCodecTest {
@@ -36,7 +26,7 @@ class FamilyListCodecTest {
 
     @Test
     void laterProgramReadsDisjointFactorsWithTheSameKnownFaults() throws InterruptedException {
-        List<Program> programs = compileVersions();
+        List<Program> programs = Programs.compileVersions(MeshFile.parse(MESH, "test mesh"), 2);
         Program first = programs.get(0);
         Program last = programs.get(programs.size() - 1);
         List<Fault> knownFaults = new ArrayList<>(listFaults(first, first.pathFaults.allFaults));
@@ -47,7 +37,9 @@ class FamilyListCodecTest {
             Family family = generateFamily(first, new SplittableRandom(seed));
 
             Family decoded = FamilyListCodec.decodeFamilies(
-                            FamilyListCodec.encodeFamilies(List.of(family), first), last, createRoot(last))
+                            FamilyListCodec.encodeFamilies(List.of(family), first),
+                            last,
+                            Programs.createRoot(last, 2, 2))
                     .get(0);
 
             List<Fault> decodedFaults = new ArrayList<>();
@@ -66,32 +58,8 @@ class FamilyListCodecTest {
         }
     }
 
-    private static List<Program> compileVersions() throws InterruptedException {
-        Mesh mesh = MeshFile.parse(MESH, "test mesh");
-        SearchOptions options = new OptionsBuilder(mesh.requests(), 2)
-                .setPacking(SearchOptions.Packing.OFF)
-                .build();
-        Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
-        Emulator emulator = new Emulator(mesh);
-        new ParallelCampaign(search, () -> emulator, 0).runToEnd(ParallelCampaign.Schedule.LOCK_STEP, 1, unused -> {});
-        Lineage lineage = new Lineage(options.seeds(), options.requests(), List.of(), options.filter());
-        return search.getDeltas(0, search.getLineageVersion()).stream()
-                .map(delta -> {
-                    lineage.mergeDelta(SolverCodec.parseMessage(LineageDelta.parser(), delta.substring(1)));
-                    return new Program(lineage.listDomains().get(0).graph(), options.filter(), 2, options.requests());
-                })
-                .toList();
-    }
-
-    private static Family createRoot(Program program) {
-        List<Factor> factors =
-                List.of(new Factor(program.sharedFaults.allFaults, 2), new Factor(program.pathFaults.allFaults, 2));
-        BitSet classes = program.getAllClasses();
-        return new Family(factors, classes, Windows.createUnbounded(0), true, -1, false, List.of(), 1);
-    }
-
     private static Family generateFamily(Program program, SplittableRandom random) {
-        Family family = createRoot(program);
+        Family family = Programs.createRoot(program, 2, 2);
         for (int step = random.nextInt(8); step > 0; step--) {
             int index = random.nextInt(family.factors().size());
             Factor factor = family.factors().get(index);
@@ -101,13 +69,5 @@ class FamilyListCodecTest {
             }
         }
         return family;
-    }
-
-    private static List<Fault> listFaults(Program program, FaultTrie faults) {
-        return faults.holdsSharedFaults()
-                ? Arrays.stream(faults.names)
-                        .mapToObj(program.sharedFaults::getFault)
-                        .toList()
-                : program.pathFaults.listFaults(faults);
     }
 }
