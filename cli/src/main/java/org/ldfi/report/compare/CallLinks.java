@@ -118,9 +118,6 @@ final class CallLinks {
 
     /** Returns a clause on a faulted call in {@code sets} whose path {@code knownProfiles} have, and whose link they lack. */
     Optional<String> findChangedLink(FindingSets sets, List<FindingProfile> knownProfiles) {
-        if (knownProfiles.stream().anyMatch(known -> known.links().isEmpty())) {
-            return Optional.empty();
-        }
         Set<List<String>> knownPaths = knownProfiles.stream()
                 .flatMap(known -> streamPaths(known.sets())
                         .filter(path -> findLink(path, known.links()).isPresent()))

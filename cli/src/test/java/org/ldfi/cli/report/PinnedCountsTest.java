@@ -298,6 +298,31 @@ class PinnedCountsTest {
     }
 
     @Test
+    void pinOfAScopeWithoutCallsHidesNoOtherCallee() {
+        String mesh = """
+                version: 2
+                entry: {call: orders.create, timeout_ms: 50000}
+                expect: {counters: {charges: {max: 1}}}
+                scopes:
+                  responses: {max_faults: 1, include: ['drop-response:*/pay@*']}
+                  delays: {max_faults: 1, fault_kinds: [service-delay], include: ['*:bank']}
+                services:
+                  orders:
+                    endpoints:
+                      create:
+                        steps:
+                          - {name: pay, call: %s.pay, attempts: 2, timeout_ms: 100, map: {timeout: degraded}}
+                          - {call: bank.balance, map: {timeout: degraded}}
+                  bank: {endpoints: {pay: {steps: [{increment: charges}]}, balance: {}}}
+                  wallet: {endpoints: {pay: {steps: [{increment: charges}]}}}
+                """;
+        nights.acceptFindings(nights.runMesh(mesh.formatted("bank")).path());
+
+        assertNight(nights.runMesh(mesh.formatted("bank")), ExitCode.OK);
+        assertNight(nights.runMesh(mesh.formatted("wallet")), ExitCode.FINDINGS, "orders.create -> wallet.pay");
+    }
+
+    @Test
     void acceptedFailureAndAcceptedCounterDoNotCoverAHigherCountInThatFailure() {
         String mesh = """
                 version: 2

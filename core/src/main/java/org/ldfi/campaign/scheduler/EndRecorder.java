@@ -51,7 +51,7 @@ final class EndRecorder {
                 .setReason(StopReason.STOP_REASON_LIMIT_EXCEEDED)
                 .setDiscardsSearch(true)
                 .setMessage(
-                        "the search exhausted the heap of a coordinator; raise that heap and resume, or narrow the campaign");
+                        "the search exhausted the heap of a coordinator; raise that heap and resume, narrow the campaign, or lower a large --confirm N");
         term.executeAfter(
                 proposer.proposeCommand(Command.newBuilder().setStop(stop)),
                 failure -> recordingCampaignIds.remove(campaignId));
