@@ -6,4 +6,4 @@
 - **Fix:** A selection may have one set for each KiB of the process's own heap, and fails [as an exhausted heap does](../heap-exhaustion.md). A model is refused only if a lower bound on its sets passes the 64 MiB of one
   result, which 0.6.0 had too.
 - **What stays:** 0.6.0 could get past an oversized model if a run contradicted it and the corrected one was small.
-- **Test:** `FindingGroupTest`. The bound on a model has none.
+- **Test:** `FindingGroupTest`, `ModelSearchTest`.
