@@ -21,9 +21,9 @@ final class CalleeResolver {
     private final Set<EndpointId> endpoints = new HashSet<>();
     private final Set<String> servicesWithMergedEndpoints = new TreeSet<>();
 
-    /** Learns the callees of {@code handler}. Call it for every handler before {@link #findCallee}. */
-    void addHandler(CallTree.Handler handler) {
-        getEndpoint(handler.span());
+    /** Learns the callees of {@code handler}, and returns its endpoint. Call it for every handler before {@link #findCallee}. */
+    EndpointId addHandler(CallTree.Handler handler) {
+        EndpointId endpoint = getEndpoint(handler.span());
         for (Attempt attempt : handler.attempts()) {
             TraceSpan client = attempt.client();
             if (client != null
@@ -39,6 +39,7 @@ final class CalleeResolver {
                 }
             }
         }
+        return endpoint;
     }
 
     /** Returns what identifies the callee of {@code client}, the most specific first. */

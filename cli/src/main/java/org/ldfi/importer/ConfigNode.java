@@ -29,6 +29,8 @@ final class ConfigNode {
     private static final Pattern DURATION_PART =
             Pattern.compile("(?i)(\\d{1,12}(?:\\.\\d{0,9})?|\\.\\d{1,9})(ns|us|\u00B5s|ms|s|m|h|d)");
 
+    private static final Pattern WORD_START = Pattern.compile("[A-Z]");
+
     private enum State {
         UNREAD,
         READ,
@@ -84,7 +86,7 @@ final class ConfigNode {
         if (child != null) {
             return child;
         }
-        String snakeCaseKey = key.replaceAll("(?=[A-Z])", "_").toLowerCase(Locale.ROOT);
+        String snakeCaseKey = WORD_START.matcher(key).replaceAll("_$0").toLowerCase(Locale.ROOT);
         String camelCaseKey = key.contains("_") ? CaseUtils.toCamelCase(key, false, '_') : key;
         return getChildren().entrySet().stream()
                 .filter(entry ->

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -98,11 +99,22 @@ final class EnvoySettings implements CallPolicy.Source {
                 .toList();
     }
 
-    private Optional<String> findService(String clusterName) {
-        Stream<String> hosts = Stream.ofNullable(clustersByName.get(clusterName))
-                .flatMap(cluster -> cluster.listItems("load_assignment", "endpoints").stream())
+    private static Stream<String> listAddresses(ConfigNode cluster) {
+        return cluster.listItems("load_assignment", "endpoints").stream()
                 .flatMap(locality -> locality.listItems("lb_endpoints").stream())
                 .flatMap(endpoint -> endpoint.findText("endpoint", "address", "socket_address", "address").stream());
+    }
+
+    /** Only {@code STRICT_DNS} and service discovery give several hosts for one address. */
+    private static boolean hasOneHost(ConfigNode cluster) {
+        String type = cluster.findText("type").orElse("STATIC").toUpperCase(Locale.ROOT);
+        return type.matches("LOGICAL_DNS|ORIGINAL_DST")
+                || (type.equals("STATIC") && listAddresses(cluster).count() == 1);
+    }
+
+    private Optional<String> findService(String clusterName) {
+        Stream<String> hosts =
+                Stream.ofNullable(clustersByName.get(clusterName)).flatMap(EnvoySettings::listAddresses);
         return Stream.concat(Stream.of(clusterName), hosts)
                 .map(MeshNames::formatHostName)
                 .filter(serviceNames::contains)
@@ -211,8 +223,10 @@ final class EnvoySettings implements CallPolicy.Source {
         action.findNode("retry_policy")
                 .or(() -> host.node().findNode("retry_policy"))
                 .ifPresent(retries -> readRetries(retries, call, policy));
-        if (cluster.flatMap(node -> node.findText("lb_policy")).orElse("").matches("RING_HASH|MAGLEV")
-                && policy.hasFailover == null) {
+        boolean isHashed =
+                cluster.flatMap(node -> node.findText("lb_policy")).orElse("").matches("RING_HASH|MAGLEV");
+        if ((isHashed && policy.hasFailover == null)
+                || cluster.filter(EnvoySettings::hasOneHost).isPresent()) {
             policy.hasFailover = false;
         }
         boolean isHedged = action.findNode("hedge_policy")

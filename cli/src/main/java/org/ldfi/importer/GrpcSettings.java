@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.ldfi.importer.RequestLine.Protocol;
@@ -70,7 +71,14 @@ final class GrpcSettings implements CallPolicy.Source {
     public List<CallPolicy> listPolicies(TracedCall call) {
         List<RequestLine> lines =
                 call.lines().stream().filter(RequestLine::isComplete).toList();
+        boolean hasOwnConfig =
+                configs.stream().anyMatch(config -> config.owner().equals(Optional.of(call.caller())));
+        Predicate<Config> isForeign = config -> config.owner()
+                .filter(owner ->
+                        !List.of(call.caller(), call.callee().service()).contains(owner))
+                .isPresent();
         List<Config> candidates = configs.stream()
+                .filter(config -> !hasOwnConfig || !isForeign.test(config))
                 .filter(config ->
                         lines.stream().anyMatch(line -> config.findMethod(line).isPresent()))
                 .toList();
@@ -90,6 +98,11 @@ final class GrpcSettings implements CallPolicy.Source {
                                 .findNode("retryThrottling")
                                 .ifPresent(throttling -> addThrottling(throttling, call, policy));
                         policies.add(policy);
+                        // The default entry of another service's config does not show that this caller uses it.
+                        if (isForeign.test(config)
+                                && method.equals(config.methodsByName().get("//"))) {
+                            policies.add(new CallPolicy(method));
+                        }
                     });
         }
         return policies;

@@ -185,7 +185,8 @@ final class HandlerAnalysis {
             return outcome;
         }
         // If the handler fails although each retry has succeeded, those may be other requests with the same path.
-        if (outcome.isFailure() && chains.stream().anyMatch(chain -> !chain.failures.isEmpty())) {
+        if ((outcome.isFailure() || outcome == SpanOutcome.REJECTED)
+                && chains.stream().anyMatch(chain -> !chain.failures.isEmpty())) {
             return SpanOutcome.UNKNOWN;
         }
         return outcome == SpanOutcome.UNKNOWN ? SpanOutcome.OK : outcome;

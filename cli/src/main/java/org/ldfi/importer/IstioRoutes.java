@@ -21,6 +21,14 @@ final class IstioRoutes {
     private static final int DEFAULT_RETRY_COUNT = 2;
     private static final String DEFAULT_RETRY_ON = "connect-failure,refused-stream,unavailable,cancelled";
 
+    /**
+     * @param host empty for the one that the caller addresses
+     * @param subset empty for all pods
+     */
+    record Destination(String host, String subset) {
+        static final Destination DEFAULT = new Destination("", "");
+    }
+
     /** What the routes that name a traced service in {@code sourceLabels} select. */
     private record CallerRoute(String caller, String host, String uri) {}
 
@@ -144,20 +152,23 @@ final class IstioRoutes {
                 match.hasUnreadKeys() ? Match.MAYBE : Match.YES);
     }
 
-    /** Returns the subset of each destination of {@code route} that may lead to {@code service}. The empty name stands for all its pods. */
-    List<String> listSubsets(ConfigNode route, String service) {
-        List<ConfigNode> destinations = route.listItems("route");
-        List<String> subsets = new ArrayList<>();
-        for (ConfigNode destination : destinations) {
-            destination.ignoreKeys("headers");
-            destination.findNode("destination").ifPresent(node -> node.ignoreKeys("port"));
-            String subset = destination.getText("destination", "subset");
-            boolean hasWeight = destination.findCount("weight").orElse(0) > 0 || destinations.size() == 1;
-            if (cluster.resolveHost(destination.getText("destination", "host")).equals(service) && hasWeight) {
-                subsets.add(subset);
+    /** Returns the destinations of {@code route} that may lead to {@code service}, which are all with a weight if none has its name. */
+    List<Destination> listDestinations(ConfigNode route, String service) {
+        List<ConfigNode> items = route.listItems("route");
+        List<Destination> destinations = new ArrayList<>();
+        for (ConfigNode item : items) {
+            item.ignoreKeys("headers");
+            item.findNode("destination").ifPresent(node -> node.ignoreKeys("port"));
+            Destination destination =
+                    new Destination(item.getText("destination", "host"), item.getText("destination", "subset"));
+            if (item.findCount("weight").orElse(0) > 0 || items.size() == 1) {
+                destinations.add(destination);
             }
         }
-        return subsets.isEmpty() ? List.of("") : subsets;
+        List<Destination> named = destinations.stream()
+                .filter(destination -> cluster.resolveHost(destination.host()).equals(service))
+                .toList();
+        return named.isEmpty() ? (destinations.isEmpty() ? List.of(Destination.DEFAULT) : destinations) : named;
     }
 
     /** Returns the policies that {@code route} may have, or without one those of Istio's default route. {@code origin} stands for the latter. */

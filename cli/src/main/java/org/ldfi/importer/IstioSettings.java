@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.ldfi.importer.IstioRoutes.Destination;
 import org.ldfi.importer.RequestLine.Protocol;
 
 /** Gives the policies that the sidecar of a caller may apply, from Istio's resources and defaults. */
@@ -21,9 +22,9 @@ final class IstioSettings implements CallPolicy.Source {
      *
      * @param route empty for Istio's default route
      * @param hasRetries false if the sidecar forwards only TCP, or no route is known
-     * @param subset empty for all pods
      */
-    private record Forwarding(ConfigNode origin, Optional<ConfigNode> route, boolean hasRetries, String subset) {}
+    private record Forwarding(
+            ConfigNode origin, Optional<ConfigNode> route, boolean hasRetries, Destination destination) {}
 
     private final KubernetesCluster cluster;
     private final KubernetesSettings workloads;
@@ -96,11 +97,11 @@ final class IstioSettings implements CallPolicy.Source {
         for (ConfigNode resource : virtualServices.resources()) {
             List<ConfigNode> selectedRoutes = routes.selectRoutes(resource, call);
             if (selectedRoutes.isEmpty()) {
-                forwardings.add(new Forwarding(resource, Optional.empty(), false, ""));
+                forwardings.add(new Forwarding(resource, Optional.empty(), false, Destination.DEFAULT));
             }
-            selectedRoutes.forEach(route -> routes.listSubsets(route, service)
-                    .forEach(subset -> forwardings.add(
-                            new Forwarding(route, Optional.of(route), !route.hasNode("delegate"), subset))));
+            selectedRoutes.forEach(route -> routes.listDestinations(route, service)
+                    .forEach(destination -> forwardings.add(
+                            new Forwarding(route, Optional.of(route), !route.hasNode("delegate"), destination))));
             selectedRoutes.forEach(route -> route.findNode("delegate").ifPresent(ConfigNode::markUnread));
         }
         if (!virtualServices.isCertain()) {
@@ -111,8 +112,8 @@ final class IstioSettings implements CallPolicy.Source {
                             cluster.listResources(service))
                     .flatMap(resources -> resources)
                     .findFirst()
-                    .ifPresent(origin -> forwardings.add(
-                            new Forwarding(origin, Optional.empty(), mayBeHttp && protocol != Protocol.UNKNOWN, "")));
+                    .ifPresent(origin -> forwardings.add(new Forwarding(
+                            origin, Optional.empty(), mayBeHttp && protocol != Protocol.UNKNOWN, Destination.DEFAULT)));
         }
         return forwardings;
     }
@@ -131,13 +132,23 @@ final class IstioSettings implements CallPolicy.Source {
 
     /** Returns the labels of each set of pods to which {@code call} and its retries may be confined. No labels stand for all pods. */
     List<Map<String, String>> listSubsetLabels(TracedCall call) {
-        List<Map<String, String>> subsets = listForwardings(call).stream()
-                .flatMap(forwarding -> forwarding.subset().isEmpty()
-                        ? Stream.of(Map.<String, String>of())
-                        : listSubsetNodes(call, forwarding.subset()).stream().map(node -> node.readLabels("labels")))
-                .filter(labels -> workloads.hasReplicas(call.callee().service(), labels))
-                .toList();
+        List<Destination> destinations =
+                listForwardings(call).stream().map(Forwarding::destination).toList();
+        List<Map<String, String>> subsets = (destinations.isEmpty() ? List.of(Destination.DEFAULT) : destinations)
+                .stream()
+                        .flatMap(destination -> listSelectors(call, destination))
+                        .filter(labels -> workloads.hasReplicas(call.callee().service(), labels))
+                        .toList();
         return subsets.isEmpty() ? List.of(Map.of()) : subsets;
+    }
+
+    private Stream<Map<String, String>> listSelectors(TracedCall call, Destination destination) {
+        Set<String> hosts =
+                destination.host().isEmpty() && !call.hosts().isEmpty() ? call.hosts() : Set.of(destination.host());
+        Stream<Map<String, String>> subsets = destination.subset().isEmpty()
+                ? Stream.of(Map.of())
+                : listSubsetNodes(call, destination.subset()).stream().map(node -> node.readLabels("labels"));
+        return subsets.flatMap(labels -> hosts.stream().flatMap(host -> cluster.listSelectors(host, labels)));
     }
 
     /** The replicas of each service must be final. */
@@ -145,8 +156,9 @@ final class IstioSettings implements CallPolicy.Source {
     public List<CallPolicy> listPolicies(TracedCall call) {
         List<CallPolicy> policies = new ArrayList<>();
         for (Forwarding forwarding : listForwardings(call)) {
-            List<ConfigNode> subsets = listSubsetNodes(call, forwarding.subset());
-            boolean hasKnownReplicas = forwarding.subset().isEmpty()
+            List<ConfigNode> subsets =
+                    listSubsetNodes(call, forwarding.destination().subset());
+            boolean hasKnownReplicas = forwarding.destination().subset().isEmpty()
                     || (!subsets.isEmpty()
                             && subsets.stream()
                                     .allMatch(node ->

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.Strings;
 import org.ldfi.mesh.Result;
 
 /** Relates exception classes to the failures of a call. Resilience4j tests only the thrown exception, and not its causes. */
@@ -61,6 +62,15 @@ final class JavaExceptions {
             results.addAll(thrown);
         }
         return results;
+    }
+
+    /** Returns whether each of {@code retriedClasses} is specific, and {@code ignoredClass} is of the application, so that it is no superclass of theirs. */
+    static boolean areUnrelated(List<String> retriedClasses, String ignoredClass) {
+        return !retriedClasses.isEmpty()
+                && retriedClasses.stream()
+                        .map(JavaExceptions::getSimpleName)
+                        .noneMatch(List.of("Throwable", "Exception", "RuntimeException")::contains)
+                && !Strings.CS.startsWithAny(ignoredClass, "java", "jakarta.", "org.springframework.", "feign.");
     }
 
     /** Returns the failures that may throw {@code className}, unless this class does not know it. */

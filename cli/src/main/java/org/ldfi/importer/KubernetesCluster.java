@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.Strings;
 
 /** Relates the traced services to the workloads, Services and Namespaces of Kubernetes. */
@@ -27,6 +28,7 @@ final class KubernetesCluster {
     /** The Service resources, by the traced service that they lead to. */
     private final Map<String, List<ConfigNode>> resourcesByService = new HashMap<>();
 
+    private final Map<String, List<ConfigNode>> resourcesByHost;
     private final Map<String, String> servicesByHost = new HashMap<>();
     private final Map<String, List<ConfigNode>> namespacesByName;
 
@@ -38,8 +40,8 @@ final class KubernetesCluster {
                         .computeIfAbsent(service, key -> new ArrayList<>())
                         .add(workload)));
         namespacesByName = groupByName(resources, "Namespace");
-        groupByName(resources, "Service")
-                .forEach((name, documents) -> addService(MeshNames.formatName(name), documents, omissions));
+        resourcesByHost = groupByName(resources, "Service");
+        resourcesByHost.forEach((name, documents) -> addService(MeshNames.formatName(name), documents, omissions));
         workloads.stream()
                 .filter(workload -> findService(workload).isEmpty()
                         && selectedWorkloadsByService.values().stream()
@@ -124,6 +126,18 @@ final class KubernetesCluster {
     String resolveHost(String host) {
         String name = MeshNames.formatHostName(host);
         return servicesByHost.getOrDefault(name, name);
+    }
+
+    /** Returns the labels that the Service {@code host} may require of its pods, besides {@code labels}. */
+    Stream<Map<String, String>> listSelectors(String host, Map<String, String> labels) {
+        List<ConfigNode> resources = resourcesByHost.getOrDefault(StringUtils.substringBefore(host, '.'), List.of());
+        return resources.isEmpty()
+                ? Stream.of(labels)
+                : resources.stream().map(resource -> {
+                    Map<String, String> selector = resource.readLabels("spec", "selector");
+                    selector.putAll(labels);
+                    return selector;
+                });
     }
 
     /** Returns the Services and workloads of {@code service}. */

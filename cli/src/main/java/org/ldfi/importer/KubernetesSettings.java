@@ -16,13 +16,20 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.Strings;
 import org.ldfi.mesh.MeshLimits;
 
 /** Sets the replicas, owners and zones of a drafted mesh from Kubernetes workloads. */
 final class KubernetesSettings {
     /** The labels in which the versions of one component differ. */
     private static final Pattern VERSION_LABEL =
-            Pattern.compile("(?i)(?:.*[/_-])?(?:version|revision|rev|track|color|colour|canary|slot|zone|chart)");
+            Pattern.compile("(?i)(?:.*[/_-])?(?:version|revision|rev|track|canary|zone|chart)");
+
+    private static final Pattern VERSION_SUFFIX = Pattern.compile("-(?:v\\d[^-]*|canary|stable)?$");
+
+    /** The environment variables that override the files of Spring. */
+    private static final Pattern SPRING_VARIABLE =
+            Pattern.compile("RESILIENCE4J_.*|SPRING_(?:PROFILES_.*|CONFIG_.*|APPLICATION_JSON)");
 
     /**
      * The replicas that can serve a call.
@@ -84,6 +91,11 @@ final class KubernetesSettings {
             setReplicas(name, service, replicas);
         }
         workloads.stream()
+                .flatMap(Workload::listVariables)
+                .filter(variable ->
+                        SPRING_VARIABLE.matcher(variable.getText("name")).matches())
+                .forEach(variable -> omissions.add(variable.describeUnreadKey("container", variable.getText("name"))));
+        workloads.stream()
                 .flatMap(workload -> Stream.of("owner", "team")
                         .flatMap(label -> workload.findNode("metadata", "labels", label).stream())
                         .limit(1))
@@ -130,13 +142,18 @@ final class KubernetesSettings {
         return alternatives;
     }
 
-    /** Uses the labels that all variants of a workload have. */
+    /** Returns the name and the labels that all variants of a workload have, without its version. */
     private static String formatComponent(List<Workload> variants) {
         Map<String, String> labels = new TreeMap<>(variants.get(0).podLabels());
         variants.forEach(
                 variant -> labels.entrySet().retainAll(variant.podLabels().entrySet()));
-        labels.keySet().removeIf(VERSION_LABEL.asMatchPredicate());
-        return labels.toString();
+        String name = variants.get(0).name();
+        for (String key : List.copyOf(labels.keySet())) {
+            if (VERSION_LABEL.matcher(key).matches()) {
+                name = Strings.CS.removeEnd(name, "-" + labels.remove(key));
+            }
+        }
+        return VERSION_SUFFIX.matcher(name).replaceFirst("") + labels;
     }
 
     /** Each item of {@code component} has the documents of one workload, of which one is deployed. */

@@ -77,11 +77,15 @@ final class MeshConfiguration {
             } else if (document.findText("kind").isPresent()) {
                 omissions.add("the resources of the kind '" + MeshNames.formatName(document.getText("kind"))
                         + "' are not imported");
-            } else if (SpringApplications.isSpringDocument(document) || springFiles.contains(document.getFile())) {
+            } else if (SpringApplications.isSpringDocument(document)) {
                 springDocuments.add(document);
             } else {
                 omissions.add(document.formatLocation()
                         + ": this is no configuration of Kubernetes, Istio, Envoy, gRPC or Resilience4j");
+                // It may define a variable of the other documents in its file.
+                if (springFiles.contains(document.getFile())) {
+                    springDocuments.add(document);
+                }
             }
         }
         SpringApplications.mergeDocuments(springDocuments, services.keySet(), omissions)

@@ -224,6 +224,9 @@ final class Resilience4jSettings implements CallPolicy.Source {
         }
         for (String className : properties.splitValues(instance.listValues("ignoreExceptions"), omissions)) {
             results.removeAll(JavaExceptions.findPossibleResults(className).orElseGet(() -> {
+                if (JavaExceptions.areUnrelated(retriedClasses, className)) {
+                    return Set.of();
+                }
                 omissions.add(location + ": any failure may throw the class " + className.replaceAll("[^\\w.$]", "?")
                         + " of 'ignoreExceptions', so only the traces show what is retried");
                 policy.hasAssumedResults = true;

@@ -7,7 +7,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.Strings;
-import org.apache.commons.lang3.math.NumberUtils;
 import org.ldfi.mesh.Result;
 
 /** How a span ended. */
@@ -16,7 +15,7 @@ enum SpanOutcome {
     OK,
     /** The span has ended without a status or an error. Some libraries, such as Brave, record a success in that way. */
     UNMARKED,
-    /** The span has not ended, or lacks a status that its conventions require. */
+    /** The span has not ended, or lacks a status although it has an exception or its conventions require one. */
     UNKNOWN,
     /** The callee worked, and declined the request, as with the status 404. */
     REJECTED,
@@ -70,13 +69,14 @@ enum SpanOutcome {
 
     /** Returns the name of the gRPC status that {@code code} gives by its number or name. */
     static String formatGrpcStatus(String code) {
-        int number = NumberUtils.toInt(code.length() > 2 || code.isEmpty() ? "-1" : code, -1);
+        int number = code.length() <= 2 && StringUtils.isNumeric(code) ? Integer.parseInt(code) : -1;
         return number >= 0 && number < GRPC_STATUSES.size() ? GRPC_STATUSES.get(number) : code.toUpperCase(Locale.ROOT);
     }
 
     /** Returns the name of a gRPC failure, three digits of HTTP, or the empty string. */
     static String findStatus(TraceSpan span) {
-        String grpcStatus = formatGrpcStatus(span.findTag(GRPC_STATUS_KEYS));
+        String grpcCode = span.findTag(GRPC_STATUS_KEYS);
+        String grpcStatus = grpcCode.isEmpty() ? "" : formatGrpcStatus(grpcCode);
         if (!grpcStatus.isEmpty() && !grpcStatus.equals("OK")) {
             return grpcStatus;
         }
@@ -137,7 +137,7 @@ enum SpanOutcome {
             // OpenTelemetry requires the status of each HTTP response.
             case "", "UNSET" ->
                 span.hasEnd()
-                                && span.findTag("http.request.method", "http.status_code")
+                                && span.findTag("http.request.method", "http.status_code", TraceSpan.EXCEPTION_TAG)
                                         .isEmpty()
                         ? UNMARKED
                         : UNKNOWN;

@@ -83,6 +83,9 @@ final class SpanSummaries {
     private static final Pattern ATTRIBUTE_KEY = Pattern.compile("[\\w.-]{1,64}");
     private static final Pattern ATTRIBUTE_VALUE = Pattern.compile("(?!.*\\d{3})[\\w-]{1,24}");
 
+    /** The tags of a span that several steps need. {@code path} is that of {@code url}. */
+    private record Request(String url, String path, String httpMethod, String rpcMethod, boolean isQuery) {}
+
     private final Map<String, String> normalizedServices = new HashMap<>();
     private final Map<String, String> namesByRoute = new HashMap<>();
     private final Map<String, String> namesBySpanName = new HashMap<>();
@@ -92,7 +95,8 @@ final class SpanSummaries {
 
     TraceSpan summarizeSpan(TraceSpan span) {
         Map<String, String> tags = new HashMap<>();
-        Kind kind = span.isQuery() && !span.isMessaging() ? Kind.CLIENT : span.kind();
+        boolean isQuery = span.isQuery();
+        Kind kind = isQuery && !span.isMessaging() ? Kind.CLIENT : span.kind();
         SpanOutcome outcome = SpanOutcome.classifySpan(span);
         tags.put(OUTCOME, outcome.name());
         if (outcome == SpanOutcome.ERROR && !SpanOutcome.findStatus(span).matches("[1-4]..|OK|")) {
@@ -103,12 +107,13 @@ final class SpanSummaries {
                 span.findTag("url.full", "http.url", "url.path", "http.target", "http.path"), MAX_TEXT_LENGTH);
         Matcher origin = URL_ORIGIN.matcher(url);
         boolean hasOrigin = origin.lookingAt();
-        String request = url.isEmpty() ? span.findRpcMethod() : url.substring(hasOrigin ? origin.end() : 0);
-        if (!request.isEmpty()) {
-            tags.put(REQUEST, Integer.toString(hashPath(request)));
+        String target = url.substring(hasOrigin ? origin.end() : 0);
+        Request request = new Request(url, removeQuery(target), span.findHttpMethod(), span.findRpcMethod(), isQuery);
+        if (!(url.isEmpty() ? request.rpcMethod() : target).isEmpty()) {
+            tags.put(REQUEST, Integer.toString(hashPath(url.isEmpty() ? request.rpcMethod() : request.path())));
         }
-        addLine(span, kind, url, request, tags);
-        if (kind == Kind.CLIENT && (span.isEmbeddedQuery() || PHASE_NAMES.contains(span.name()))) {
+        addLine(span, kind, request, tags);
+        if (kind == Kind.CLIENT && ((isQuery && span.isEmbeddedQuery()) || PHASE_NAMES.contains(span.name()))) {
             kind = Kind.INTERNAL;
         } else if (kind == Kind.CLIENT || kind == Kind.PRODUCER) {
             if (!List.of("", "0")
@@ -142,7 +147,7 @@ final class SpanSummaries {
                         span.service(),
                         service -> Normalizer.normalize(service, Normalizer.Form.NFC)),
                 span.instance(),
-                findOperation(span, kind, tags),
+                findOperation(span, kind, request, tags),
                 span.startUs(),
                 span.endUs(),
                 tags);
@@ -159,10 +164,10 @@ final class SpanSummaries {
         }
     }
 
-    /** {@code request} is the path of {@code url}, or else the RPC method. */
-    private void addLine(TraceSpan span, Kind kind, String url, String request, Map<String, String> tags) {
-        String method = span.findHttpMethod().toUpperCase(Locale.ROOT);
-        String rpcMethod = span.findRpcMethod();
+    private void addLine(TraceSpan span, Kind kind, Request request, Map<String, String> tags) {
+        String url = request.url();
+        String method = request.httpMethod().toUpperCase(Locale.ROOT);
+        String rpcMethod = request.rpcMethod();
         if (rpcMethod.isEmpty()
                 && method.isEmpty()
                 && kind != Kind.INTERNAL
@@ -175,15 +180,15 @@ final class SpanSummaries {
         if (!rpcMethod.isEmpty() && List.of("", "grpc").contains(span.findTag("rpc.system.name", "rpc.system"))) {
             line = new RequestLine(Protocol.GRPC, isServer, "POST", Strings.CS.prependIfMissing(rpcMethod, "/"), true);
         } else if (!url.isEmpty() || !method.isEmpty()) {
-            String path = url.isEmpty() ? "" : removeQuery(request);
+            String path = request.path();
             int literalLength = countLiteralCharacters(path);
             line = new RequestLine(
-                    Strings.CI.startsWith(url, "https:") ? Protocol.HTTPS : Protocol.HTTP,
+                    url.startsWith("https:") ? Protocol.HTTPS : Protocol.HTTP,
                     isServer,
                     method,
                     path.substring(0, literalLength),
                     !path.isEmpty() && literalLength == path.length() && url.length() < MAX_TEXT_LENGTH);
-        } else if (span.isQuery() || span.isMessaging()) {
+        } else if (request.isQuery() || span.isMessaging()) {
             line = new RequestLine(Protocol.OTHER, isServer, "", "", false);
         } else if (!rpcMethod.isEmpty() || span.tags().containsKey("previous-rpc-attempts")) {
             line = RequestLine.UNKNOWN;
@@ -194,8 +199,7 @@ final class SpanSummaries {
     }
 
     private static String removeQuery(String path) {
-        int endIndex = StringUtils.indexOfAny(path, '?', '#');
-        return endIndex < 0 ? path : path.substring(0, endIndex);
+        return StringUtils.substringBefore(StringUtils.substringBefore(path, '?'), '#');
     }
 
     /** Returns the length of {@code path} before its first id or placeholder. */
@@ -215,10 +219,10 @@ final class SpanSummaries {
         return path.startsWith("/") ? path.length() : 0;
     }
 
-    /** Omits the query, and each segment that looks like an id. */
+    /** Omits each segment that looks like an id. */
     private int hashPath(String path) {
         int hash = 0;
-        for (String segment : StringUtils.split(removeQuery(path), '/')) {
+        for (String segment : StringUtils.split(path, '/')) {
             hash = 31 * hash + (isId(segment) ? 1 : segment.hashCode());
         }
         return hash;
@@ -233,8 +237,8 @@ final class SpanSummaries {
                         .isEmpty();
     }
 
-    private String findOperation(TraceSpan span, Kind kind, Map<String, String> tags) {
-        String rpcMethod = span.findRpcMethod();
+    private String findOperation(TraceSpan span, Kind kind, Request request, Map<String, String> tags) {
+        String rpcMethod = request.rpcMethod();
         if (!rpcMethod.isEmpty()) {
             return convertCached(namesByRoute, rpcMethod, MeshNames::formatName);
         }
@@ -242,6 +246,13 @@ final class SpanSummaries {
             String verb = kind == Kind.PRODUCER ? "send" : "process";
             String template = span.findTag("messaging.destination.template");
             String destination = span.findTag("messaging.destination.name", "messaging.destination", "kafka.topic");
+            if (span.findTag(
+                            "messaging.destination.temporary",
+                            "messaging.destination.anonymous",
+                            "messaging.temp_destination")
+                    .equals("true")) {
+                destination = "";
+            }
             String name = convertSpanName(verb + " " + StringUtils.defaultIfEmpty(template, destination));
             if (template.isEmpty() && !destination.isEmpty()) {
                 tags.put(GENERIC_NAME, verb);
@@ -249,8 +260,8 @@ final class SpanSummaries {
             }
             return name;
         }
-        String method = span.findHttpMethod().toLowerCase(Locale.ROOT);
-        if (method.isEmpty() && span.isQuery()) {
+        String method = request.httpMethod().toLowerCase(Locale.ROOT);
+        if (method.isEmpty() && request.isQuery()) {
             return findQueryOperation(span, tags);
         }
         String route = span.findTag("http.route", "url.template");
@@ -329,6 +340,8 @@ final class SpanSummaries {
         if (cache.size() > MAX_CACHE_SIZE) {
             cache.clear();
         }
-        return cache.computeIfAbsent(StringUtils.left(text, MAX_TEXT_LENGTH), converter);
+        String key = StringUtils.left(text, MAX_TEXT_LENGTH);
+        String value = cache.get(key);
+        return value != null ? value : cache.computeIfAbsent(key, converter);
     }
 }

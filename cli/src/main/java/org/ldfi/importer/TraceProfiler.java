@@ -112,9 +112,9 @@ final class TraceProfiler {
 
     private void learnNames(List<Handler> handlers) {
         for (Handler handler : handlers) {
-            resolver.addHandler(handler);
+            EndpointId endpoint = resolver.addHandler(handler);
             if (HandlerAnalysis.getOutcome(handler.span()) == SpanOutcome.OK) {
-                getProfile(resolver.getEndpoint(handler.span())).hasSuccessStatus = true;
+                getProfile(endpoint).hasSuccessStatus = true;
             }
         }
         attributes.addTrace(handlers);

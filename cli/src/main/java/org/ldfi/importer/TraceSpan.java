@@ -119,8 +119,8 @@ record TraceSpan(
     /** Returns {@code SERVICE/METHOD} or the empty string. Older conventions have the service in its own attribute. */
     String findRpcMethod() {
         String method = findTag("rpc.method_original", "rpc.method");
-        String rpcService = findTag("rpc.service");
-        return method.isEmpty() || method.contains("/") || rpcService.isEmpty() ? method : rpcService + "/" + method;
+        String rpcService = method.isEmpty() ? "" : findTag("rpc.service");
+        return method.contains("/") || rpcService.isEmpty() ? method : rpcService + "/" + method;
     }
 
     /** OpenTelemetry gives all services that set no name the same one, such as {@code unknown_service:java}. */

@@ -2,7 +2,6 @@ package org.ldfi.importer;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -72,9 +71,9 @@ final class TraceTree {
             return null;
         }
         SpanKey key = new SpanKey(span.parentId(), span.service());
-        Map.Entry<Long, TraceSpan> laterServer = repeatedServersByKey
-                .getOrDefault(key, Collections.emptyNavigableMap())
-                .floorEntry(span.startUs());
+        Map.Entry<Long, TraceSpan> laterServer = repeatedServersByKey.containsKey(key)
+                ? repeatedServersByKey.get(key).floorEntry(span.startUs())
+                : null;
         return laterServer != null
                 ? laterServer.getValue()
                 : spansByKey.getOrDefault(key, spansById.get(span.parentId()));

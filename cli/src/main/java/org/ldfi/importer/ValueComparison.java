@@ -54,7 +54,10 @@ final class ValueComparison {
         }
         if (isTraced(service, "zones")
                 && count == newCount
-                && !zones.stream().sorted().toList().equals(newZones)) {
+                && !zones.stream()
+                        .sorted()
+                        .toList()
+                        .equals(newZones.stream().sorted().toList())) {
             addTracedDifference(service, "zones");
         }
     }

@@ -80,12 +80,13 @@ record Workload(List<ConfigNode> layers, String name, String namespace, Map<Stri
                         .flatMap(key -> layer.listItems("spec", "template", "spec", key).stream()));
     }
 
+    Stream<ConfigNode> listVariables() {
+        return listContainers().flatMap(container -> container.listItems("env").stream());
+    }
+
     /** Returns the names that its spans may have, the most likely first. */
     Stream<String> listServiceNames() {
-        List<ConfigNode> variables = listContainers()
-                .flatMap(container -> container.listItems("env").stream())
-                .toList();
-        Stream<String> declaredNames = variables.stream()
+        Stream<String> declaredNames = listVariables()
                 .filter(variable -> variable.getText("name").equals("OTEL_SERVICE_NAME"))
                 .flatMap(variable -> variable.findText("value").stream());
         Stream<String> labels =

@@ -178,6 +178,7 @@ class ConfigPrecedenceTest {
             {destination: {host: bank}}                                                                              | replicas: 3  # configured; !max_concurrent_calls
             {destination: {host: bank, subset: v1}, weight: 10}, {destination: {host: bank, subset: v2}, weight: 90} | replicas: 1  # assumed from
             {destination: {host: bank, subset: v1}, weight: 0}, {destination: {host: bank, subset: v2}, weight: 100} | replicas: 2  # configured
+            {destination: {host: bank-old}}                                                                          | replicas: 1  # configured
             {destination: {host: bank, subset: v3}}                                                                  | failover: false
             """)
     void aCallReachesOnlyTheReplicasOfItsSubset(String destinations, String expectedParts) {
@@ -186,6 +187,7 @@ class ConfigPrecedenceTest {
                         "bank.yaml",
                         formatDeployment("name: bank-v1", "app: bank, version: v1", "replicas: 1", ""),
                         formatDeployment("name: bank-v2", "app: bank, version: v2", "replicas: 2", ""),
+                        "{kind: Service, metadata: {name: bank-old}, spec: {selector: {app: bank, version: v1}}}",
                         RULE.formatted(
                                 "subsets: [{name: v1, labels: {version: v1}}, {name: v2, labels: {version: v2}, trafficPolicy: {connectionPool: {http: {http2MaxRequests: 4}}}}]"),
                         ROUTE.formatted("{route: [" + destinations + "]}"))
@@ -223,6 +225,7 @@ class ConfigPrecedenceTest {
             name: bank, namespace: staging       | app: bank                    |          | replicas: 2  # configured
             name: bank-test, namespace: staging  | app: bank                    |          | replicas: 2  # configured
             name: bank-worker, namespace: prod   | app: bank, component: worker |          | replicas: 2  # configured
+            name: bank-worker, namespace: prod   | app: bank, tier: web         |          | replicas: 2  # configured
             name: bank-worker, namespace: prod   | app: bank, tier: worker      | tier: web | replicas: 2  # configured
             name: bank-extra, namespace: prod    | app: bank, tier: extra       | app: bank | replicas: 4  # configured
             name: bank-v2, namespace: prod       | app: bank, tier: web, version: v2 |     | replicas: 4  # configured
@@ -279,6 +282,47 @@ class ConfigPrecedenceTest {
                         formatDeployment("name: bank", "app: bank", "replicas: 2", podSpec),
                         formatDeployment("name: shop", "app: shop", "", ""))
                 .assertMesh(expectedParts);
+    }
+
+    @Test
+    void tracedZonesRepeatOverTheConfiguredReplicas() {
+        TestSpan trace = createPurchase().withTags("cloud.availability_zone=a");
+        new ImportSources(directory)
+                .addTraces(trace, createPurchase().withTags("cloud.availability_zone=b instance=2"), trace)
+                .addConfig(
+                        "shop.yaml",
+                        formatDeployment(
+                                "name: shop",
+                                "app: shop",
+                                "replicas: 3",
+                                "containers: [{env: [{name: SPRING_PROFILES_ACTIVE}]}]"))
+                .assertMesh("replicas: 3; zones: [a, b]  # observed; 'SPRING_PROFILES_ACTIVE' is not imported");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STRICT_DNS, true", "LOGICAL_DNS, false"})
+    void anEnvoyClusterWithOneHostHasNoFailover(String type, boolean expectedFailover) {
+        String route =
+                "{route: {cluster: bank, retry_policy: {retry_on: 5xx, retry_host_predicate: [{name: previous_hosts}]}}}";
+
+        createSources()
+                .addConfig("envoy.yaml", ENVOY.formatted(route).replace("name: bank", "name: bank, type: " + type))
+                .assertMesh("failover: " + expectedFailover);
+    }
+
+    @Test
+    void theDefaultGrpcConfigOfTheCalleeAppliesAndThatOfAThirdServiceMay() {
+        String config = "{methodConfig: [{name: [{}], retryPolicy: {maxAttempts: 2, retryableStatusCodes: [14]}}]}";
+        TestSpan otherTrace = createRequest(200, createCall("cart", "GET /items", 2, 200));
+
+        new ImportSources(directory)
+                .addTraces(createGrpcPurchase(), otherTrace)
+                .addConfig("bank/grpc.json", config)
+                .assertMesh("attempts: 2");
+        new ImportSources(directory)
+                .addTraces(createGrpcPurchase(), otherTrace)
+                .addConfig("cart/grpc.json", config)
+                .assertMesh("!attempts: 2");
     }
 
     @Test
@@ -354,6 +398,7 @@ class ConfigPrecedenceTest {
             retry.instances.bank.ignoreExceptions: [java.io.IOException]                               | retry_on: [error]
             retry.instances.bank.ignoreExceptions: [WEB.HttpClientErrorException$NotFound]             | retry_on: [error, timeout, unavailable]  # configured
             retry.instances.bank.ignoreExceptions: [com.example.BankException]                         | retry_on: []  # assumed from; com.example.BankException
+            retry.instances.bank: {retryExceptions: [WEB.HttpServerErrorException], ignoreExceptions: [com.example.BusinessException]} | retry_on: [error]
             retry.instances.bank.retryExceptions: [WEB.HttpServerErrorException, java.io.IOException]  | retry_on: [error]
             retry.instances.bank.retryExceptions: [WEB.RestClientException], timelimiter.instances.bank: {} | retry_on: [error, unavailable]
             """)

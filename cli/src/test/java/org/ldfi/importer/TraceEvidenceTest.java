@@ -16,6 +16,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.ExpectedFailure;
+import org.ldfi.lineage.EvidenceChecker;
+import org.ldfi.mesh.Mesh;
+import org.ldfi.mesh.emulator.Emulator;
+import org.ldfi.meshfile.MeshFile;
+import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
+import org.ldfi.model.TargetException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -143,6 +151,7 @@ class TraceEvidenceTest {
             url.full=http://bank/charges    | url.full=http://bank/cancellations | 500 | attempts: 1; !retry_on
             db.query.text=UPDATE+stock      | db.query.text=UPDATE+orders        | 500 | attempts: 1; !retry_on
             url.full=http://bank/graphql    | url.full=http://bank/graphql       | 500 | attempts: 1; !retry_on
+            url.full=http://bank/graphql    | url.full=http://bank/graphql       | 409 | attempts: 1; !retry_on
             db.system=redis                 | db.system=redis                    | 500 | attempts: 1; !retry_on
             url.full=http://bank/charges    | url.full=http://bank/charges       | 200 | attempts: 2; retry_on: [error]
             db.query.text=UPDATE+stock      | db.query.text=UPDATE+stock         | 200 | attempts: 2; retry_on: [error]
@@ -184,6 +193,26 @@ class TraceEvidenceTest {
                                 ? createRequest(200, createClient(2, 12, BANK_URL, phase))
                                 : createRequest(200, createClient(2, 12, BANK_URL), phase))
                 .assertMesh("call: bank.post; !shop-peer");
+    }
+
+    /** Two delays of 10 s in a row exceed the client's timeout, and two in parallel do not. */
+    @Test
+    @ExpectedFailure
+    void theDelaysOfASequenceInAParallelBranchAddUp() throws TargetException {
+        String text = createSources()
+                .addTraces(createRequest(
+                        200,
+                        createClient(2, 50, BANK_URL),
+                        createCall("stock", "GET /count", 2, 200),
+                        createCall("tax", "GET /rate", 20, 200)))
+                .importText("flows: {shop_get-buy: {entry: {timeout_ms: 15000}}}");
+        Mesh mesh = MeshFile.parse(text, "mesh");
+        Experiment experiment = new Experiment(
+                0, mesh.requests().get(0), FaultSet.parse(List.of("service-delay:stock", "service-delay:tax")));
+
+        assertThat(EvidenceChecker.judgeRun(experiment, new Emulator(mesh).run(experiment))
+                        .passed())
+                .isFalse();
     }
 
     @Test
