@@ -54,6 +54,8 @@ does. It hooks the 17 classes in which the JDK reads the time, parks or submits 
 
 Giving Mockito the virtual clock first failed `verify(mock, after(20))`, which polls without a sleep. Its verifications keep the real clock.
 
+In three alternating runs on 3 cores of a busy machine, a `SimulationCommand` with one experiment took 0.85 to 0.99 s before and 1.05 to 1.23 s after. With 3,000 it took 1.67 to 1.75 s and 1.94 to 2.11 s.
+
 A class of a later JDK that has none of the expected instructions fails each simulation with a message.
 
 ## What stays unseen

@@ -22,5 +22,5 @@ that, or on a worker that is killed first, is not seen.
 line (`TargetEvidenceTest.strayLineHidesNoSecondAnswer`).
 
 **The second fix was incomplete.** An idle process was read only at its next experiment, so a second answer was lost at Ctrl-C, and the resumed campaign passed. `AnswerReader` now
-reads each line when it is written (`ExternalTargetIT.secondAnswerOfAnIdleProcessIsLoggedAtOnce`). That costs one thread for each process. Reading at the shutdown was rejected on paper,
+reads each line when it is written (`ExternalTargetIT.secondAnswerOfAnIdleProcessIsLoggedAtOnce`). That costs one thread for each process; 13,620 experiments on 2 workers took 6.1 to 6.7 s before and 5.9 to 6.9 s after, in three alternating runs. Reading at the shutdown was rejected on paper,
 because it would not cover a kill. An answer that the target has yet to write when ldfi is interrupted is not seen.

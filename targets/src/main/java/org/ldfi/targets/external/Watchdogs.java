@@ -2,6 +2,7 @@ package org.ldfi.targets.external;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.Stream;
 
 /** Starts the shells that act for this JVM once it has been killed or paused. */
@@ -19,12 +20,20 @@ public final class Watchdogs {
             rm -rf -- "$0"
             """;
 
-    /** The delay lets the watchdogs of the trees kill a command that is starting services. */
+    /** The delay lets the watchdogs of the trees kill a command that is starting services. The timer kills this watchdog's process group. */
     private static final String COMMAND_SCRIPT = """
             trap '' INT TERM HUP
             read -r line && exit
             sleep 0.3
+            (
+              wait_count=0
+              while [ $((wait_count += 1)) -le "$1" ]; do sleep 1; done
+              rm -f -- "$0$$"
+              kill -s KILL -- -$$
+            ) >/dev/null &
+            shift
             [ -e "$LDFI_REVOCATION_FILE" ] || (trap - INT TERM HUP; exec "$@" </dev/null >/dev/null)
+            kill -s KILL $!
             rm -f -- "$0$$"
             """;
 
@@ -58,10 +67,13 @@ public final class Watchdogs {
     /**
      * Returns a watchdog that runs {@code command} if this JVM ends before {@link #stopWatchdog}, unless its {@linkplain
      * ProcessTree#setRevocationFile revocation file} exists. It then deletes the file named {@code markerPrefix} and its own process id.
+     * The command is killed after {@code timeout}, rounded up to seconds.
      */
-    public static Process runAfterKill(ProcessBuilder command, String markerPrefix) throws IOException {
+    public static Process runAfterKill(ProcessBuilder command, String markerPrefix, Duration timeout)
+            throws IOException {
+        String timeoutSeconds = Long.toString(timeout.plusMillis(999).toSeconds());
         return ProcessTree.startWatchdog(
-                command.command(Stream.concat(Stream.of(markerPrefix), command.command().stream())
+                command.command(Stream.concat(Stream.of(markerPrefix, timeoutSeconds), command.command().stream())
                         .toList()),
                 COMMAND_SCRIPT);
     }

@@ -1,6 +1,7 @@
 package org.ldfi.targets.state;
 
 import java.io.BufferedReader;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -223,6 +224,14 @@ public final class Overlay implements AutoCloseable {
                 "sh", "-c", "cd \"$0\" && exec \"$@\"", builder.directory().getAbsolutePath()));
         command.addAll(builder.command());
         builder.command(command);
+    }
+
+    /**
+     * Keeps this namespace after the end of this JVM, while the process of {@code builder} runs. That process must not write to its standard
+     * output, which holds the standard input of the namespace's process open.
+     */
+    public void retainFor(ProcessBuilder builder) {
+        builder.redirectOutput(new File("/proc/" + holder.pid() + "/fd/0"));
     }
 
     /** Returns the files that have been written in this namespace, by the paths that its processes use. */

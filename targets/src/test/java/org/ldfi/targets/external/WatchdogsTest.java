@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +31,19 @@ class WatchdogsTest {
         watchdog.waitFor();
 
         assertThat(Files.exists(logDirectory)).isEqualTo(isStopped);
+    }
+
+    @Test
+    void commandAfterAKillEndsAtItsTimeout() throws Exception {
+        String markerPrefix = directory.resolve("stop.").toString();
+        Process watchdog =
+                Watchdogs.runAfterKill(new ProcessBuilder("sleep", "600"), markerPrefix, Duration.ofMillis(1));
+        Path markerFile = Files.createFile(Path.of(markerPrefix + watchdog.pid()));
+
+        watchdog.getOutputStream().close();
+        watchdog.waitFor();
+
+        assertThat(markerFile).doesNotExist();
     }
 
     @Test

@@ -31,7 +31,8 @@ final class PendingStop implements AutoCloseable {
 
     PendingStop(ServicesFile file, ProcessBuilder stopCommand) throws IOException {
         Path prefix = resolvePrefix(file);
-        this.watchdog = Watchdogs.runAfterKill(stopCommand, prefix.toString());
+        this.watchdog = Watchdogs.runAfterKill(
+                stopCommand, prefix.toString(), file.timing().startTimeout());
         this.markerFile = Path.of(prefix.toString() + watchdog.pid());
         try {
             Path unlockedFile = Files.createTempFile("ldfi-marker-", "");

@@ -76,6 +76,9 @@ final class SystemProcesses implements ServiceProcesses {
     /** Set while the {@code stop} command has yet to run. */
     private @Nullable PendingStop pendingStop;
 
+    /** Completes when the latest {@code stop} command has ended, and its overlay with it. */
+    private CompletableFuture<Void> stopCommandEnd = CompletableFuture.completedFuture(null);
+
     /** Set if a {@code stop} command has been left running. It would end the services of a new start. */
     private volatile boolean hasAbandonedStop;
 
@@ -270,7 +273,9 @@ final class SystemProcesses implements ServiceProcesses {
         } finally {
             pendingStop = null;
             stopProcesses(List.copyOf(processesByLabel.keySet()));
-            Optional.ofNullable(overlay).ifPresent(Overlay::close);
+            if (overlay != null) {
+                stopCommandEnd = stopCommandEnd.thenRun(overlay::close);
+            }
             overlay = null;
             if (!hasAbandonedStop) {
                 SyncedFiles.deleteTree(scratchDirectory);
@@ -289,7 +294,9 @@ final class SystemProcesses implements ServiceProcesses {
                 return runCommand("stop", file.commands().stop());
             }
         });
-        startInParallel(Stream.of(task))
+        stopCommandEnd = startInParallel(Stream.of(task));
+        stopCommandEnd
+                .copy()
                 .completeOnTimeout(null, stopTimeoutMs.getAsLong(), TimeUnit.MILLISECONDS)
                 .join();
         if (!task.isDone()) {
@@ -427,26 +434,23 @@ final class SystemProcesses implements ServiceProcesses {
     }
 
     private ProcessBuilder createBuilder(ShellCommand command, Map<String, String> variables) {
-        ProcessBuilder builder = createPlainBuilder(command, variables).redirectInput(new File("/dev/null"));
-        Optional.ofNullable(overlay).ifPresent(namespace -> namespace.wrapCommand(builder));
-        return builder;
-    }
-
-    /** Returns a builder without the overlay, which ends with this process. */
-    private ProcessBuilder createPlainBuilder(ShellCommand command, Map<String, String> variables) {
         Map<String, String> environment = new HashMap<>(deployment.environment());
         environment.put("LDFI_SCRATCH_DIRECTORY", scratchDirectory.toString());
         environment.putAll(variables);
         ProcessBuilder builder = command.createBuilder(environment);
         ProcessTree.setRevocationFile(builder, revocationFile);
-        return builder;
+        Optional.ofNullable(overlay).ifPresent(namespace -> namespace.wrapCommand(builder));
+        return builder.redirectInput(new File("/dev/null"));
     }
 
     private synchronized void startProcess(String label, @Nullable ShellCommand command, Map<String, String> variables)
             throws IOException {
         ShellCommand stopCommand = file.commands().stop();
         if (pendingStop == null && stopCommand != null && !isClosed) {
-            pendingStop = new PendingStop(file, createPlainBuilder(stopCommand, Map.of()));
+            ProcessBuilder builder = createBuilder(stopCommand, Map.of()).redirectInput(ProcessBuilder.Redirect.PIPE);
+            // The command may read a file that a start has written in the overlay.
+            Optional.ofNullable(overlay).ifPresent(namespace -> namespace.retainFor(builder));
+            pendingStop = new PendingStop(file, builder);
             pendingStop.deferDeletion(directory);
         }
         if (command != null && !isClosed) {
