@@ -1,5 +1,6 @@
 package org.ldfi.importer;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.ldfi.importer.TestSpan.createCall;
 import static org.ldfi.importer.TestSpan.createClient;
 import static org.ldfi.importer.TestSpan.createHandler;
