@@ -151,13 +151,13 @@ public final class GuardedStrategy implements Strategy {
         }
     }
 
-    /** Lets further confirmations start if the round waits only for the solver and for slow runs. */
+    /** Lets further confirmations start if no further round follows, or if this one waits only for the solver and for slow runs. */
     private void renewConfirmations() {
         int openCount = context.countOpenRuns();
-        if (openCount <= slowRuns.countRuns()) {
-            int idleCount = planner.countIdleConfirmations(determinedSize);
-            context.limitConfirmations(
-                    idleCount == Integer.MAX_VALUE ? idleCount : Math.max(1, idleCount - openCount / 2));
+        if (determinedSize == options.maxFaults()) {
+            context.limitConfirmations(planner.countLateConfirmations(enumeratedSize));
+        } else if (openCount <= slowRuns.countRuns()) {
+            context.limitConfirmations(planner.countIdleConfirmations(openCount));
         }
     }
 
@@ -416,7 +416,7 @@ public final class GuardedStrategy implements Strategy {
     private void markDetermined(int size) {
         determinedSize = Math.max(determinedSize, size);
         if (determinedSize == options.maxFaults()) {
-            context.limitConfirmations(Integer.MAX_VALUE);
+            renewConfirmations();
         }
         completeNextSize();
     }
@@ -449,7 +449,7 @@ public final class GuardedStrategy implements Strategy {
                 .forEach(experiment ->
                         runs.addSpareRun(new Run(experiment, Purpose.CANDIDATE, options.maxFaults() + 1))));
         planner.recordWave(witnesses.getRequiredCount(), runs.fillWave());
-        context.limitConfirmations(planner.countLateConfirmations(determinedSize));
+        context.limitConfirmations(planner.countLateConfirmations(enumeratedSize));
         runs.releaseStragglers();
         boolean needsRuns = witnesses.getCount() > 0 && determinedSize < gatheredSize;
         boolean awaitsSlowRuns = needsRuns && runs.getAwaitedCount() == 0 && !store.hasUnpublishedResult();
@@ -496,6 +496,9 @@ public final class GuardedStrategy implements Strategy {
 
     private void markEnumerated(int size) {
         enumeratedSize = size;
+        if (size == options.maxFaults()) {
+            renewConfirmations();
+        }
         listingsBySize.remove(size);
         reporter.publishSmallerSets(size);
         completeNextSize();

@@ -310,16 +310,19 @@ final class JobPlanner {
         return lastRequiredCount < share / 2 ? share / 2 - context.countOpenRuns() : share - (int) (WAVE_SHARE * share);
     }
 
-    /** Returns those that may start once the runs are planned. Further ones would start as the wave ends, and delay the next. */
-    int countLateConfirmations(int determinedSize) {
-        return isWave() && determinedSize < options.maxFaults()
+    /**
+     * Returns those that may start once the runs are planned. Further ones would start as the wave ends, and delay the next. After the last wave,
+     * a smaller set of their finding would probably replace them while they wait.
+     */
+    int countLateConfirmations(int enumeratedSize) {
+        return isWave() && enumeratedSize < options.maxFaults()
                 ? context.getWorkerShare() - context.countOpenRuns()
                 : Integer.MAX_VALUE;
     }
 
-    /** Returns those that may start while a round waits for the solver, which may end at any time. */
-    int countIdleConfirmations(int determinedSize) {
-        return isWave() && determinedSize < options.maxFaults() ? context.getWorkerShare() / 2 : Integer.MAX_VALUE;
+    /** Returns those that may start while a round waits for the solver, which may end at any time, and for {@code slowCount} slow runs. */
+    int countIdleConfirmations(int slowCount) {
+        return isWave() ? Math.max(1, (context.getWorkerShare() - slowCount) / 2) : Integer.MAX_VALUE;
     }
 
     /** Returns whether the last round of packs was one wave of the workers, and the next would be. */
