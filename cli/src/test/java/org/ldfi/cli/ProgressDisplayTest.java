@@ -56,7 +56,7 @@ class ProgressDisplayTest {
                         ", 98.76% of the sets decided, 700 solver jobs done, at least 31 jobs left, now in shop, counter retries");
         assertThat(ProgressDisplay.formatLine(
                         summary.toBuilder().setProofDecidedShare(0.999999).build(), summary))
-                .endsWith("findings, 700 solver jobs done, at least 31 jobs left, now in shop, counter retries");
+                .endsWith("finding, 700 solver jobs done, at least 31 jobs left, now in shop, counter retries");
     }
 
     @Test
