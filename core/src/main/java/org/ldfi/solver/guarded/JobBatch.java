@@ -26,6 +26,9 @@ final class JobBatch {
 
     private static final int JOBS_PER_WORKER = 2;
     private static final long WORK_LIMIT_DIVISOR = 50;
+    /** About 3 s of 200 workers. On a young lineage a listing ahead can cost ten times as much as the later proof; journal/work-meter.md. */
+    private static final long MAX_AHEAD_LISTING_WORK = 2_000_000_000L;
+
     private static final long MIN_EARLY_REPORT_WORK = 200_000_000;
     private static final int MIN_EARLY_REPORT_JOBS = 256;
 
@@ -187,7 +190,7 @@ final class JobBatch {
         searchesSubproblems |= isFinished();
         workCount += answer.getWorkCount();
         exhaustiveWork = Math.max(exhaustiveWork, answer.getExhaustiveWork());
-        if (candidateCount > 0 && getKind() == JobKind.PROVE) {
+        if ((candidateCount > 0 && getKind() == JobKind.PROVE) || isCostlyListingAhead()) {
             cancelJobs();
         } else if (candidateCount == 0 || template.getEnumerates()) {
             if (tree.hasPendingJob()
@@ -197,6 +200,14 @@ final class JobBatch {
             }
             openPendingJobs();
         }
+    }
+
+    /** A listing that leaves out witnessed hypotheses proves nothing, so its round can go on with the witnesses that it has found so far. */
+    private boolean isCostlyListingAhead() {
+        return template.getListsSets()
+                && template.getWitnessedKeysCount() > 0
+                && !undeterminedSets.isComplete()
+                && workCount > MAX_AHEAD_LISTING_WORK;
     }
 
     void cancelJobs() {

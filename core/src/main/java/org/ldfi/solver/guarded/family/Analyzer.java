@@ -29,9 +29,6 @@ final class Analyzer {
     /** A program with at most this many thresholds always gets a cover, whose narrower windows save more divisions than they cost; journal/windows-from-none.md. */
     private static final int FEW_THRESHOLD_COUNT = 16;
 
-    /** A pass opens this many windows, or as many as are open. A few usually show that a family is undecided. */
-    private static final int MIN_NEW_WINDOW_COUNT = 24;
-
     final Evaluator evaluator;
     final CounterBounds counterBounds;
     final AttributeRanking attributeRanking;
@@ -157,10 +154,19 @@ final class Analyzer {
             if (isUndecided && reachable.size() > maxCoverWindowCount) {
                 return analysis.withoutCover();
             }
-            Windows widened = pass < MAX_PASS_COUNT
-                    ? counterBounds.widenWindows(
-                            windows, reachable, slots, Math.max(MIN_NEW_WINDOW_COUNT, windows.size()))
-                    : bounds;
+            Windows widened;
+            if (pass >= MAX_PASS_COUNT) {
+                widened = bounds;
+            } else if (Family.hasSeveralAttempts(factors)
+                    && Math.max(reachable.size(), windows.size() - finalCount) > maxCoverWindowCount) {
+                // The times of many windows cost several evaluations, and mix too many runs to decide a test;
+                // journal/windows-from-none.md.
+                BitSet thresholds = windows.listThresholds();
+                thresholds.or(reachable.listThresholds());
+                widened = bounds.selectThresholds(thresholds::get);
+            } else {
+                widened = counterBounds.widenWindows(windows, reachable, slots);
+            }
             if (widened.hasSameFields(windows)) {
                 return analysis;
             }

@@ -73,11 +73,8 @@ final class CounterBounds {
         return new Windows(Arrays.copyOf(fields, count));
     }
 
-    /**
-     * Returns {@code windows} with those of {@code bounds} that the runs of {@code roots} need, of which at most {@code maxNewCount} are new. The
-     * windows that it changes never close.
-     */
-    Windows widenWindows(Windows windows, Windows bounds, IntList roots, int maxNewCount) {
+    /** Returns {@code windows} with those of {@code bounds} that the runs of {@code roots} need. The windows that it changes never close. */
+    Windows widenWindows(Windows windows, Windows bounds, IntList roots) {
         IntArrayList fields = new IntArrayList(windows.fields());
         int[] needed = bounds.fields().clone();
         int start = 0;
@@ -86,8 +83,7 @@ final class CounterBounds {
                 start += Windows.FIELD_COUNT;
             }
             boolean isOpen = start < fields.size() && fields.getInt(start) == needed[index];
-            boolean mayOpen = fields.size() / Windows.FIELD_COUNT < windows.size() + maxNewCount;
-            if ((isOpen || mayOpen) && narrowWindow(needed, index, roots)) {
+            if (narrowWindow(needed, index, roots)) {
                 needed[index + Windows.LATEST_MS] = NEVER;
                 if (!isOpen) {
                     fields.addElements(start, needed, index, Windows.FIELD_COUNT);

@@ -2,6 +2,7 @@ package org.ldfi.solver.guarded.family;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntPredicate;
 
 /**
@@ -49,6 +50,14 @@ record Windows(int[] fields) {
 
     int size() {
         return fields.length / FIELD_COUNT;
+    }
+
+    BitSet listThresholds() {
+        BitSet thresholds = new BitSet();
+        for (int index = 0; index < fields.length; index += FIELD_COUNT) {
+            thresholds.set(fields[index + THRESHOLD]);
+        }
+        return thresholds;
     }
 
     /** Returns the windows of the thresholds that {@code isSelected} accepts. */
