@@ -14,7 +14,7 @@ public enum JobLimits {
     EARLY_SPLITS,
     /** No search uses the bounds, and the work limit is tiny. */
     ENUMERATION,
-    /** The bounds fail their trial, no family is derived in lanes, and the work limit and the groups of hypotheses are tiny. */
+    /** The bounds fail their trial, no family is derived in lanes, and the work limit is tiny. */
     DIVIDED_LISTINGS,
     /** The bounds fail their trial, so that listings gather the witnesses. Rechecks split early. */
     LISTINGS;
@@ -39,9 +39,6 @@ public enum JobLimits {
         job.setAvoidsLanes(this == ALWAYS_BOUNDS || this == EARLY_SPLITS || this == DIVIDED_LISTINGS);
         if (this == LISTINGS || this == DIVIDED_LISTINGS) {
             job.setMaxTrialWork(Math.min(1, job.getMaxTrialWork()));
-        }
-        if (this == DIVIDED_LISTINGS) {
-            job.setMaxGroupSize(Math.min(2, job.getMaxGroupSize()));
         }
         if (this == LISTINGS ? job.getRechecks() : this != ALWAYS_BOUNDS) {
             job.setWorkLimit(job.getWorkLimit() / WORK_LIMIT_DIVISOR);

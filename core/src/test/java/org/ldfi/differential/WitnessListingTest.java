@@ -20,7 +20,7 @@ class WitnessListingTest {
             DifferentialCase::generateVersion2Case);
 
     @Test
-    void listingsByGroupsOfHypothesesGiveTheAnswerOfTheOracle() {
+    void listingsByRangesGiveTheAnswerOfTheOracle() {
         checkCases(JobLimits.DIVIDED_LISTINGS);
     }
 

@@ -13,9 +13,6 @@ import org.ldfi.solver.guarded.proto.JobAnswer;
 final class DeferredFamilies {
     private static final long MAX_BYTES = 32 << 20;
 
-    /** About the families that the search for one group of independent hypotheses evaluates. */
-    private static final int MAX_SMALL_COUNT = 1000;
-
     private final List<FamilyList> lists = new ArrayList<>();
     private long byteCount;
     private boolean isComplete = true;
@@ -34,11 +31,6 @@ final class DeferredFamilies {
     /** Returns whether the lists hold every set that the batch has found undetermined or has not decided. */
     boolean isComplete() {
         return isComplete;
-    }
-
-    /** Returns whether a search costs little more if it starts from these families than if it divides their union itself. */
-    boolean isSmall() {
-        return lists.stream().mapToInt(FamilyList::getMembersCount).sum() <= MAX_SMALL_COUNT;
     }
 
     List<FamilyList> listFamilies(int domainIndex) {

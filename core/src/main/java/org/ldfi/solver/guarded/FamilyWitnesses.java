@@ -13,7 +13,6 @@ import org.ldfi.solver.diagram.FailingSetDiagram;
 import org.ldfi.solver.guarded.family.FamilySearch;
 import org.ldfi.solver.guarded.family.SoughtHypotheses;
 import org.ldfi.solver.guarded.proto.FamilyList;
-import org.ldfi.solver.guarded.proto.HypothesisGroup;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.Subproblem;
@@ -54,7 +53,7 @@ final class FamilyWitnesses implements FamilySearch.Listener {
             JobAnswer.Builder answer) {
         answer.setHasSmallerUndeterminedSet(true);
         if (!job.hasSubproblem()) {
-            return divideGoal(workspace, job);
+            return listRootSubproblems(workspace, job);
         }
         FamilyWitnesses listener = new FamilyWitnesses(workspace, job, candidates, answer);
         List<Subproblem> remaining =
@@ -70,15 +69,14 @@ final class FamilyWitnesses implements FamilySearch.Listener {
         return remaining;
     }
 
-    private static List<Subproblem> divideGoal(Workspace workspace, Job job) {
-        List<HypothesisGroup> groups = HypothesisGroups.listGroups(workspace, job);
-        if (groups.isEmpty()) {
-            return List.of();
-        }
-        Subproblem allSets = FamilySolver.createSubproblem(
-                workspace.domain.index(), workspace.getFamilySearch().listRoots(job.getSize()));
-        return groups.stream()
-                .map(group -> allSets.toBuilder().setHypotheses(group).build())
+    private static List<Subproblem> listRootSubproblems(Workspace workspace, Job job) {
+        return HypothesisGroups.findGroup(workspace, job).stream()
+                .map(group -> FamilySolver.createSubproblem(
+                                workspace.domain.index(),
+                                workspace.getFamilySearch().listRoots(job.getSize()))
+                        .toBuilder()
+                        .setHypotheses(group)
+                        .build())
                 .toList();
     }
 

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -129,27 +128,20 @@ final class JobTree {
         }
     }
 
-    /**
-     * Makes the searches for hypotheses start from {@code families}. If those are many, only the first group of each domain does, because the
-     * others need few divisions. Call it before the first answer.
-     */
+    /** Makes the search for hypotheses start from {@code families}. Call it before the first answer. */
     void restrictListing(DeferredFamilies families) {
         deferredFamilies = families;
     }
 
     private List<Subproblem> listSubproblems(Job job, JobAnswer answer) {
         List<Subproblem> subproblems = new ArrayList<>();
-        BitSet restrictedDomains = new BitSet();
         for (Subproblem subproblem : answer.getSubproblemsList()) {
             int domainIndex = subproblem.getDomainIndex();
             if (job.getSubproblem().hasHypotheses()) {
                 subproblems.add(subproblem.toBuilder()
                         .setHypotheses(job.getSubproblem().getHypotheses())
                         .build());
-            } else if (deferredFamilies != null
-                    && subproblem.hasHypotheses()
-                    && (deferredFamilies.isSmall() || !restrictedDomains.get(domainIndex))) {
-                restrictedDomains.set(domainIndex);
+            } else if (deferredFamilies != null && subproblem.hasHypotheses()) {
                 deferredFamilies
                         .listFamilies(domainIndex)
                         .forEach(list -> subproblems.add(subproblem.toBuilder()
@@ -168,8 +160,7 @@ final class JobTree {
         Job pending = pendingJobs.pop();
         Job job = pending.toBuilder()
                 .setWorkLimit(workLimit)
-                .addAllWitnessedKeys(
-                        HypothesisGroups.selectKeys(pending.getSubproblem().getHypotheses(), witnessedKeys))
+                .addAllWitnessedKeys(witnessedKeys)
                 .build();
         int partCount = Math.min(MAX_SPLIT_FACTOR, freeCount / (1 + pendingJobs.size()));
         SubproblemCodec.splitBranches(job.getSubproblem(), partCount)

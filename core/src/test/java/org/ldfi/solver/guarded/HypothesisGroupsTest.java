@@ -2,7 +2,7 @@ package org.ldfi.solver.guarded;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.ldfi.differential.OptionsBuilder;
 import org.ldfi.differential.ParallelCampaign;
@@ -21,7 +21,7 @@ import org.ldfi.solver.guarded.proto.Job;
 class HypothesisGroupsTest {
     @Test
     void boundsRuleOutResultsOfCallsThatNoRequestMakesTogether() throws InterruptedException {
-        List<HypothesisGroup> groups = listRemainingGroups("""
+        Optional<HypothesisGroup> group = findRemainingGroup("""
                 version: 1
                 entry: {call: front.get}
                 requests: [{plan: free}, {plan: paid}]
@@ -37,12 +37,12 @@ class HypothesisGroupsTest {
                               - {call: perks.get, timeout_ms: 20, when: {attribute: plan, in: [paid]}}
                 """);
 
-        assertThat(groups).isEmpty();
+        assertThat(group).isEmpty();
     }
 
     @Test
     void hypothesesBehindCounterTestsShareOneGroup() throws InterruptedException {
-        List<HypothesisGroup> groups = listRemainingGroups("""
+        Optional<HypothesisGroup> group = findRemainingGroup("""
                 version: 1
                 entry: {call: front.get}
                 services:
@@ -56,11 +56,10 @@ class HypothesisGroupsTest {
                           - {call: stock.get, timeout_ms: 20, attempts: 2, retry_budget: {counter: retries, limit: 5}}
                 """);
 
-        assertThat(groups)
-                .anyMatch(group -> group.getKeysList().stream().distinct().count() >= 4);
+        assertThat(group.orElseThrow().getKeysList().stream().distinct()).hasSizeGreaterThanOrEqualTo(4);
     }
 
-    private static List<HypothesisGroup> listRemainingGroups(String meshText) throws InterruptedException {
+    private static Optional<HypothesisGroup> findRemainingGroup(String meshText) throws InterruptedException {
         Mesh mesh = MeshFile.parse(meshText, "test mesh");
         SearchOptions options = new OptionsBuilder(mesh.requests(), 2)
                 .setPacking(SearchOptions.Packing.OFF)
@@ -75,12 +74,8 @@ class HypothesisGroupsTest {
                 .map(delta -> SolverCodec.parseMessage(LineageDelta.parser(), delta.substring(1)))
                 .filter(delta -> !delta.hasFailingSets())
                 .forEach(lineage::mergeDelta);
-        return HypothesisGroups.listGroups(
+        return HypothesisGroups.findGroup(
                 new WorkspacePool(options).createWorkspace(lineage.listDomains().get(0)),
-                Job.newBuilder()
-                        .setSize(2)
-                        .setRules(Parts.createPart(0, 1))
-                        .setMaxGroupSize(1)
-                        .build());
+                Job.newBuilder().setSize(2).setRules(Parts.createPart(0, 1)).build());
     }
 }

@@ -1,15 +1,19 @@
 package org.ldfi.solver.guarded.family;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.ldfi.lineage.graph.WorkMeter;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Fault;
@@ -63,6 +67,9 @@ public final class FamilySearch {
     private final Analyzer analyzer;
     private final List<Family> deferredFamilies = new ArrayList<>();
     private final SetEnumerator enumerator;
+
+    /** By the key of a hypothesis, the number of sets in which the lanes have met it. */
+    private final Long2IntOpenHashMap setCountsByKey = new Long2IntOpenHashMap();
 
     /** The moving averages of the work of a visit, for families without an open pool and for those with one. */
     private final double[] analysisWorks = new double[2];
@@ -214,18 +221,45 @@ public final class FamilySearch {
                     listener);
         }
         result.untracedSets().forEach(set -> listener.deriveSet(toFaultSet(set.faults()), set.classes()));
-        BitSet deferredClasses = new BitSet();
-        for (SetEnumerator.UndeterminedSet set : result.undeterminedSets()) {
-            deferredClasses.or(set.classes());
-            FaultSet faults = toFaultSet(set.faults());
-            listener.deriveSet(faults, set.sampleClasses());
-            // Without a witness the size would count as determined, so no class may be left out.
-            if (!Objects.requireNonNull(analyzer.evaluator.sought).hasWitness()) {
-                listener.deriveSet(faults, ClassSets.subtract(set.classes(), set.sampleClasses()));
+        result.undeterminedSets().forEach(set -> deriveSamples(set, listener));
+        deferSets(family, result.undeterminedSets());
+        return true;
+    }
+
+    /** Derives {@code set} for a class of each hypothesis that has no witness. Millions of sets may reach the others. */
+    private void deriveSamples(SetEnumerator.UndeterminedSet set, Listener listener) {
+        SoughtHypotheses sought = Objects.requireNonNull(analyzer.evaluator.sought);
+        BitSet samples = new BitSet();
+        for (Long2IntMap.Entry sample : set.samplesByKey().long2IntEntrySet()) {
+            // A few further sets may be predicted to reach other hypotheses after this one, which saves a round.
+            if (Integer.bitCount(setCountsByKey.addTo(sample.getLongKey(), 1) + 1) == 1
+                    || !sought.isWitnessed(sample.getLongKey())) {
+                samples.set(sample.getIntValue());
             }
         }
-        deferClasses(family, deferredClasses);
-        return true;
+        if (!samples.isEmpty()) {
+            listener.deriveSet(toFaultSet(set.faults()), samples);
+        }
+        // Without a witness the size would count as determined, so no class may be left out.
+        if (!sought.hasWitness()) {
+            listener.deriveSet(toFaultSet(set.faults()), ClassSets.subtract(set.classes(), samples));
+        }
+    }
+
+    /** Defers the smallest part of {@code family} that has each of {@code sets}. */
+    private void deferSets(Family family, List<SetEnumerator.UndeterminedSet> sets) {
+        BitSet classes = new BitSet();
+        Set<FaultTrie> faults = new HashSet<>();
+        for (SetEnumerator.UndeterminedSet set : sets) {
+            classes.or(set.classes());
+            faults.addAll(set.faults());
+        }
+        FaultTrie union = faults.stream().reduce(FaultTrie.EMPTY, FaultTrie::unite);
+        deferClasses(
+                family.withFactors(family.factors().stream()
+                        .map(factor -> new Factor(factor.faults().intersect(union), factor.count()))
+                        .toList()),
+                classes);
     }
 
     private void deferClasses(Family family, BitSet classes) {

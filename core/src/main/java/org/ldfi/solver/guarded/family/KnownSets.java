@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Keys;
 import org.ldfi.model.Fault;
@@ -152,7 +151,8 @@ public final class KnownSets {
     final Program program;
     final List<Product> products;
     final List<Product> productsWithPoints;
-    private final Map<Long, DivisionMemo> divisionsByGoal = new ConcurrentHashMap<>();
+    private final DivisionMemo failureDivisions = new DivisionMemo();
+    private final DivisionMemo hypothesisDivisions = new DivisionMemo();
 
     private KnownSets(Program program, List<Product> products) {
         this.program = program;
@@ -164,7 +164,7 @@ public final class KnownSets {
 
     /** Returns the memo of the search for {@code sought}, or else for failures. The divisions for one goal would multiply those for another. */
     DivisionMemo getDivisions(@Nullable SoughtHypotheses sought) {
-        return divisionsByGoal.computeIfAbsent(sought == null ? 0 : sought.groupHash, absent -> new DivisionMemo());
+        return sought == null ? failureDivisions : hypothesisDivisions;
     }
 
     public Program getProgram() {

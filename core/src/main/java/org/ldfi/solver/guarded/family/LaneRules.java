@@ -5,6 +5,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.model.SpanKind;
+import org.ldfi.solver.guarded.family.LaneRun.History;
+import org.ldfi.solver.guarded.family.LaneRun.Hypothesis;
 import org.ldfi.solver.guarded.family.LaneRun.Outcome;
 import org.ldfi.solver.guarded.family.LaneRun.Step;
 import org.ldfi.solver.guarded.family.Program.Node;
@@ -17,6 +19,7 @@ final class LaneRules {
     /** A list of the states of a rule that some lanes are in, since {@code time}. */
     private record Position(
             Shape.State state,
+            @Nullable History history,
             LaneMask lanes,
             LaneTimes time,
             @Nullable Position next) {}
@@ -40,16 +43,17 @@ final class LaneRules {
         @Nullable
         Position positions;
 
-        LaneMask hypotheses = LaneMask.NONE;
+        @Nullable
+        Hypothesis hypotheses;
 
-        void enterState(Shape.@Nullable State state, LaneMask lanes, LaneTimes time) {
+        void enterState(Shape.@Nullable State state, @Nullable History history, LaneMask lanes, LaneTimes time) {
             if (state == null) {
-                hypotheses = hypotheses.unite(lanes);
+                hypotheses = new Hypothesis(history, lanes, hypotheses);
                 addEnd(Derivation.UNKNOWN, lanes, time);
             } else if (state.isEnd()) {
                 addEnd(state.result(), lanes, time.addConstant(state.tailMs()));
             } else {
-                positions = new Position(state, lanes, time, positions);
+                positions = new Position(state, history, lanes, time, positions);
             }
         }
 
@@ -60,7 +64,10 @@ final class LaneRules {
 
         LaneRun build() {
             LaneRun run = new LaneRun(Objects.requireNonNull(outcomes), Objects.requireNonNull(duration), steps);
-            run.hypotheses = hypotheses;
+            run.ownHypotheses = hypotheses;
+            for (Hypothesis hypothesis = hypotheses; hypothesis != null; hypothesis = hypothesis.next()) {
+                run.hypotheses = run.hypotheses.unite(hypothesis.lanes());
+            }
             return run;
         }
     }
@@ -73,7 +80,7 @@ final class LaneRules {
 
     LaneRun deriveRule(Node node, FaultTrie faults, LaneTimes start) {
         Builder builder = new Builder();
-        builder.enterState(node.shape().initialState, LaneMask.ALL, LaneTimes.ZERO);
+        builder.enterState(node.shape().initialState, null, LaneMask.ALL, LaneTimes.ZERO);
         for (int stage = 0; builder.positions != null; stage++) {
             Position remaining = builder.positions;
             builder.positions = null;
@@ -96,7 +103,7 @@ final class LaneRules {
                 lanes = lanes.unite(position.lanes);
                 time = time.replaceLanes(position.lanes, position.time);
             } else {
-                others = new Position(position.state, position.lanes, position.time, others);
+                others = new Position(position.state, position.history, position.lanes, position.time, others);
             }
         }
         Guard guards = null;
@@ -119,20 +126,16 @@ final class LaneRules {
         }
         LaneTimes end = time.add(length);
         LaneMask stopped = findCrashedLanes(end).intersect(lanes);
-        followGuard(builder, state, NEVER_ENDS, stopped, end);
+        followGuard(builder, positions, NEVER_ENDS, stopped, end);
         for (Position position = positions; position != null; position = position.next) {
             if (positions.next == null || hasSameChildren(position.state, state)) {
                 if (guards == null) {
-                    followGuard(builder, position.state, commonGuard, position.lanes.subtract(stopped), end);
+                    followGuard(builder, position, commonGuard, position.lanes.subtract(stopped), end);
                 }
                 for (Guard guard = guards; guard != null; guard = guard.next) {
                     LaneMask selected = guard.lanes.intersect(positions.next == null ? LaneMask.ALL : position.lanes);
                     followGuard(
-                            builder,
-                            position.state,
-                            addGuards(commonGuard, guard.guard),
-                            selected.subtract(stopped),
-                            end);
+                            builder, position, addGuards(commonGuard, guard.guard), selected.subtract(stopped), end);
                 }
             }
         }
@@ -149,11 +152,11 @@ final class LaneRules {
                 && Arrays.equals(left.slotKeys(), right.slotKeys());
     }
 
-    private static void followGuard(Builder builder, Shape.State state, long guard, LaneMask lanes, LaneTimes time) {
+    private static void followGuard(Builder builder, Position position, long guard, LaneMask lanes, LaneTimes time) {
         if (!lanes.isEmpty() && guard == NEVER_ENDS) {
             builder.addEnd(Derivation.UNKNOWN, lanes, time);
         } else if (!lanes.isEmpty()) {
-            builder.enterState(state.findSuccessor(guard), lanes, time);
+            builder.enterState(position.state.findSuccessor(guard), new History(guard, position.history), lanes, time);
         }
     }
 
@@ -211,7 +214,8 @@ final class LaneRules {
             if (started.isEmpty()) {
                 break;
             } else if (branch.childIndex() < 0) {
-                builder.hypotheses = builder.hypotheses.unite(started.subtract(crashed));
+                builder.hypotheses = new Hypothesis(
+                        new History(branch.guard(), null), started.subtract(crashed), builder.hypotheses);
                 unknown = unknown.unite(started);
                 continue;
             }

@@ -32,6 +32,15 @@ final class LaneRun {
             LaneRun run,
             @Nullable Step previous) {}
 
+    /** A list of the guards that lead from the start of a rule to a state, from the last one on. */
+    record History(long guard, @Nullable History previous) {}
+
+    /** A list of the histories that no run has shown, with the lanes that have each. The history of a rule that has never run is null. */
+    record Hypothesis(
+            @Nullable History history,
+            LaneMask lanes,
+            @Nullable Hypothesis next) {}
+
     final Outcome outcomes;
 
     /** It has any value in the lanes whose result is unknown. */
@@ -41,6 +50,10 @@ final class LaneRun {
 
     /** The lanes that reach a hypothesis in this span or below it. */
     LaneMask hypotheses = LaneMask.NONE;
+
+    /** Those of the span's own rule. */
+    @Nullable
+    Hypothesis ownHypotheses;
 
     /** For an attempt, the lanes in which a mid-run crash truncates its handler. */
     LaneMask truncatedHandlers = LaneMask.NONE;

@@ -1,55 +1,57 @@
 package org.ldfi.solver.guarded.family;
 
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.graph.Rule;
+import org.ldfi.lineage.graph.State;
+import org.ldfi.solver.guarded.family.LaneRun.History;
+import org.ldfi.solver.guarded.family.LaneRun.Hypothesis;
 import org.ldfi.solver.guarded.family.LaneRun.Step;
+import org.ldfi.solver.guarded.family.Program.Node;
 
-/** Chooses a few lanes of a run that together reach most of the hypotheses that any lane does. It cannot change an answer. */
+/** Names the hypotheses of a run, and chooses a lane that reaches each. It decides only which witness is found first, so it cannot change an answer. */
 final class LaneSamples {
     private static final int MAX_COUNT = 32;
 
-    private final BitSet samples = new BitSet();
+    private final Long2IntMap lanesByKey = new Long2IntLinkedOpenHashMap();
 
     private LaneSamples() {}
 
-    /** Returns at least one of {@code lanes}, each of which must reach a hypothesis in {@code run}. */
-    static BitSet selectSamples(LaneRun run, LaneMask lanes) {
+    /** Returns one of {@code lanes} by the key of each hypothesis that they reach in {@code run}, which is that of {@code root}. */
+    static Long2IntMap selectSamples(Node root, LaneRun run, LaneMask lanes) {
         LaneSamples selector = new LaneSamples();
-        selector.visitSpan(run, lanes);
-        return selector.samples;
+        selector.visitSpan(root, run, lanes);
+        return selector.lanesByKey;
     }
 
-    private void visitSpan(LaneRun run, LaneMask lanes) {
-        LaneMask own = lanes;
-        for (Step step = run.steps; step != null && !isFull(); step = step.previous()) {
+    private void visitSpan(Node node, LaneRun run, LaneMask lanes) {
+        for (Hypothesis own = run.ownHypotheses; own != null && lanesByKey.size() < MAX_COUNT; own = own.next()) {
+            LaneMask reaching = own.lanes().intersect(lanes);
+            if (!reaching.isEmpty()) {
+                lanesByKey.putIfAbsent(
+                        computeKey(Objects.requireNonNull(node.rule()), own.history()), reaching.getFirstLane());
+            }
+        }
+        for (Step step = run.steps; step != null && lanesByKey.size() < MAX_COUNT; step = step.previous()) {
             LaneMask below = step.run().hypotheses.intersect(step.lanes()).intersect(lanes);
-            if (!below.isEmpty()) {
-                visitSpan(step.run(), below);
-                own = own.subtract(below);
+            for (int index = 0; !below.isEmpty() && index < node.children().length; index++) {
+                if (node.children()[index].shape() == step.shape()) {
+                    visitSpan(node.children()[index], step.run(), below);
+                }
             }
-        }
-        while (!own.isEmpty() && !isFull()) {
-            int lane = own.getFirstLane();
-            LaneMask alike = selectSameHistory(run, own, lane);
-            if (samples.stream().noneMatch(alike::hasLane)) {
-                samples.set(lane);
-            }
-            own = own.subtract(alike);
         }
     }
 
-    private boolean isFull() {
-        return samples.cardinality() == MAX_COUNT;
+    private static long computeKey(Rule rule, @Nullable History history) {
+        return history == null ? rule.key : findState(rule, history.previous()).getHypothesisKey(history.guard());
     }
 
-    /** Returns those of {@code lanes} in which the children that {@code lane} starts have the same results. */
-    private static LaneMask selectSameHistory(LaneRun run, LaneMask lanes, int lane) {
-        LaneMask alike = lanes;
-        for (Step step = run.steps; step != null; step = step.previous()) {
-            if (step.lanes().hasLane(lane)) {
-                LaneRun child = step.run();
-                alike = alike.intersect(child.getLanes(child.getResult(lane)));
-            }
-        }
-        return alike;
+    private static State findState(Rule rule, @Nullable History history) {
+        return Objects.requireNonNull(
+                history == null
+                        ? rule.initialState
+                        : findState(rule, history.previous()).getSuccessor(history.guard()));
     }
 }

@@ -1,5 +1,6 @@
 package org.ldfi.solver.guarded.family;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -25,8 +26,8 @@ final class SetEnumerator {
     /** Each set with one fault of each factor fails for {@code classes}. */
     record Product(List<FaultTrie> factors, BitSet classes, Cause cause) {}
 
-    /** A set that reaches a hypothesis for {@code classes}. See {@link LaneSamples} for {@code sampleClasses}. */
-    record UndeterminedSet(List<FaultTrie> faults, BitSet classes, BitSet sampleClasses) {}
+    /** A set that reaches a hypothesis for {@code classes}. See {@link LaneSamples} for {@code samplesByKey}. */
+    record UndeterminedSet(List<FaultTrie> faults, BitSet classes, Long2IntMap samplesByKey) {}
 
     /** A set that fails for {@code classes}, with causes that the lanes do not show. */
     record UntracedSet(List<FaultTrie> faults, BitSet classes) {}
@@ -238,7 +239,7 @@ final class SetEnumerator {
                     undeterminedSets.add(new UndeterminedSet(
                             List.copyOf(faults),
                             undetermined.toClasses(evaluator.arrays.laneCount),
-                            LaneSamples.selectSamples(run, undetermined)));
+                            LaneSamples.selectSamples(program.root, run, undetermined)));
                 }
             }
             faults.remove(faults.size() - 1);

@@ -1,5 +1,7 @@
 package org.ldfi.solver.guarded.family;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -11,7 +13,7 @@ import org.ldfi.solver.guarded.family.Program.Node;
 import org.ldfi.solver.guarded.proto.HypothesisGroup;
 
 /**
- * The goal of a search for witnesses: the hypotheses of one group that have no witness yet. One thread uses an instance.
+ * The goal of a search for witnesses: the hypotheses of a group that have no witness yet. One thread uses an instance.
  *
  * <p>A run that reaches a witnessed hypothesis is <em>deferred</em>: it is no goal, whatever else it reaches. What follows that hypothesis is
  * unknown, and may seem to reach the goal for any number of sets. So a search that has found a witness proves nothing about those runs.
@@ -23,19 +25,20 @@ public final class SoughtHypotheses {
     private static final LongSet ANY_KEYS = LongSet.of(ANY_KEY);
     private static final int DEFERRED_BITS = RunGraph.HYPOTHESIS_BIT | RunGraph.DEFERRED_BIT;
 
-    final long groupHash;
-
     private final Int2ObjectMap<LongSet> keysByRule = new Int2ObjectOpenHashMap<>();
     private final LongSet witnessedKeys = new LongOpenHashSet();
     private final long[] hashesByNode;
     private final BitSet hashedNodes = new BitSet();
+
+    /** By the index of a rule. Many nodes share one. */
+    private final Int2LongMap hashesByRule = new Int2LongOpenHashMap();
+
     private long witnessedHash;
 
     public SoughtHypotheses(Program program, HypothesisGroup group) {
         for (int index = 0; index < group.getKeysCount(); index++) {
             addKey(group.getRuleIndexes(index), group.getKeys(index));
         }
-        groupHash = Keys.combine(group.getKeysList().hashCode(), 0);
         hashesByNode = new long[program.nodeCount];
     }
 
@@ -43,7 +46,7 @@ public final class SoughtHypotheses {
     public void markWitnessed(long key) {
         if (key != ANY_KEY && witnessedKeys.add(key)) {
             witnessedHash += Keys.combine(key, 0);
-            hashedNodes.clear();
+            clearHashes();
         }
     }
 
@@ -51,8 +54,17 @@ public final class SoughtHypotheses {
     public void markWitnessed(Rule rule, long key) {
         markWitnessed(key);
         if (key != ANY_KEY && !keysByRule.isEmpty() && addKey(rule.index, key)) {
-            hashedNodes.clear();
+            clearHashes();
         }
+    }
+
+    private void clearHashes() {
+        hashedNodes.clear();
+        hashesByRule.clear();
+    }
+
+    boolean isWitnessed(long key) {
+        return witnessedKeys.contains(key);
     }
 
     boolean hasWitness() {
@@ -82,7 +94,9 @@ public final class SoughtHypotheses {
         if (!hashedNodes.get(node.id())) {
             Rule rule = node.rule();
             Shape.Kind kind = node.shape().kind;
-            long hash = rule != null && (kind == Shape.Kind.RULE || kind == Shape.Kind.RACE) ? hashKeys(rule) : 0;
+            long hash = rule != null && (kind == Shape.Kind.RULE || kind == Shape.Kind.RACE)
+                    ? hashesByRule.computeIfAbsent(rule.index, absent -> hashKeys(rule))
+                    : 0;
             for (int index = 0; index < node.children().length; index++) {
                 long childHash = hashHypotheses(node.children()[index]);
                 hash += childHash == 0 ? 0 : Keys.combine(childHash, index + 1L);
