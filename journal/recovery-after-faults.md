@@ -22,13 +22,25 @@ Every request that tests a recovery, in any mode, goes through one loop, `Sandbo
 | --- | --- | --- |
 | When do bursts run? | Before the windows. | After them, or only as `REPEATED`. By estimate, a breaker that never closes then takes 135 s to show, and three such runs exceed the reproduction's budget. |
 | Which sets get one? | The first with each fault, which is linear in the injection points. | All sets: a slow pair would have 31 runs instead of 2. |
-| How long is one? | 29 requests, within 3 minutes. | One window: a timeout of 5 s would allow 7 requests, fewer than the usual pool of 10. |
+| How long is one? | 29 requests, within 3 minutes. A quick set has had its repeats, so one window and 10 requests suffice. | One window for all sets: a timeout of 5 s would allow 7 requests, fewer than the usual pool of 10. |
 | Hung connections | Kept only in the two new modes. | In every run: stateless services share their processes, so one set's hung call would fail other sets. |
 | A hung connection to a database | Silent until its caller writes again, and then reset. Not for subscriptions, blocking commands, unknown protocols, or a check through a TCP proxy. | Silent for good: a correct client that shares one connection, and gives up on a command without closing it, would never recover. |
 | The restart of a crashed instance | After the run's check, and with `reset`. | Before the check: most test doubles keep their records in memory. |
 | A spent retry budget | The failed request lacks a call that saved an earlier one, and a request without faults passes at once. | The missing call alone: a refused attempt leaves no record, so an open breaker that skips its fallback looks the same. |
 | `reset` | Omitted for as many requests as passed without it in the baseline. | All or nothing: a stock of ten items would have switched the test off. |
 | An excused failure in a burst | It must recur at about the same request in a second burst. | Excusing it at once: a random failure would pass with a warning. |
+
+## Cost
+
+Virtual time of the simulation's correct `NO_FALLBACK` system, with five single faults on one copy:
+
+| window | call timeout | before | with 29 requests in every burst | now |
+| --- | --- | --- | --- | --- |
+| 2 s | 0.5 s | 109 s | 152 s | 130 s |
+| 35 s | 0.5 s | 803 s | 845 s | 845 s |
+| 35 s | 2 s | 786 s | 916 s | 916 s |
+
+A failure that needs several faulted requests takes 65 s to count, in each of up to three experiments. Each start of a system with NATS waits 3 s.
 
 ## Wrong guesses
 

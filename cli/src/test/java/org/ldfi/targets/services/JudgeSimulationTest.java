@@ -84,6 +84,34 @@ class JudgeSimulationTest {
         assertThat(runCampaign(spec).failuresByFault()).isNotEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aRareFailureAfterAMarkDownIsFoundWithAResetOrWithoutARunId(boolean hasReset, boolean isDefective)
+            throws TargetException {
+        Duration window = Duration.ofSeconds(10);
+        SystemSpec spec = new SystemSpec(
+                1,
+                SystemSpec.Behavior.RARE_FAILURE_AFTER_MARK_DOWN,
+                isDefective,
+                2,
+                window,
+                window,
+                Duration.ofMillis(100),
+                0,
+                false,
+                false);
+        String text = hasReset
+                ? spec.formatServicesFile() + "reset: '$SIMULATED'"
+                : spec.formatServicesFile().replace("${run_id}", "1");
+
+        CampaignResult result = runCampaign(text, new SimulatedSystem(spec, directory));
+
+        assertThat(result.failuresByFault().containsKey(Fault.parse("crash:store.0")))
+                .isEqualTo(isDefective);
+        assertThat(result.flakinessByFault()).isEmpty();
+        assertThat(result.gapMessages()).isEmpty();
+    }
+
     /** Its timeouts once made five windows void, and the confirmation repeated all passes. That took 160 windows. */
     @Test
     void aLateDeadlockIsConfirmedInFewWindows() throws TargetException {

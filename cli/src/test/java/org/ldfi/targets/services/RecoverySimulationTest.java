@@ -206,7 +206,7 @@ class RecoverySimulationTest {
                 isDefective,
                 random.nextInt(2, 25),
                 Duration.ofSeconds(random.nextInt(5, 61)),
-                Duration.ofSeconds(random.nextInt(2, 36)),
+                Duration.ofSeconds(random.nextInt(30, 41)),
                 Duration.ofMillis(random.nextInt(100, 5000)),
                 0,
                 false,

@@ -193,11 +193,6 @@ public record ServicesFile(
         return usesRunId() && commands.reset() == null;
     }
 
-    /** Neither {@code reset} nor a check can run between requests while faults last, so those requests must be independent. */
-    public boolean canRepeatUnderFaults() {
-        return repeatCount > 1 && commands.reset() == null && (expectation.command() == null || usesRunId());
-    }
-
     /** Returns whether two copies of the system can run side by side: all their ports are free ports. */
     public boolean hasOnlyFreePorts() {
         return services.stream()

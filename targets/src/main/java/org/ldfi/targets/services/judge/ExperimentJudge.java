@@ -234,7 +234,7 @@ public final class ExperimentJudge {
             environment.executor.checks.closeExplainedGaps(attempt);
             environment.gaps.confirmPendingGaps(experiment);
             environment.settleTimes.addPass(experiment, Set.of());
-            limits.addPass(experiment.faults(), observations);
+            limits.addPass(attempt, observations);
             otherPoints = listOtherPoints(attempt, baseline, observations, sample.run());
             remarks.addAll(Remarks.listNameRemarks(observations));
         } else if (decision.isFailure()

@@ -254,7 +254,7 @@ final class LateWorkWatch {
     private boolean canRepeatRequests(ExperimentAttempt attempt) {
         return attempt.experiment().faults().size() > 0
                 && DelayedRuns.hasOnlyInstanceFaults(attempt.experiment().faults())
-                && environment.file.canRepeatUnderFaults();
+                && attempt.canRepeatUnderFaults();
     }
 
     /**

@@ -43,6 +43,8 @@ final class RecoveryCheck {
 
     /** Allows a whole burst for a call with a timeout of 5 s. */
     private static final Duration BURST_TIME_LIMIT = Duration.ofMinutes(3);
+    /** Exceeds the usual thresholds of breakers that count consecutive failures. */
+    private static final int MIN_QUICK_BURST_LENGTH = 10;
     /** A budget or a state that time renews lasts for a slightly varying number of requests. */
     private static final double MAX_COUNT_RATIO = 1.25;
 
@@ -203,13 +205,12 @@ final class RecoveryCheck {
 
     private QuiescenceResult acceptSeries(Series series) {
         if (watch.mode() == RunMode.BURST) {
-            int count = series.results().size();
+            environment.addFact(new ProfileFact.BurstLength(series.results().size()));
             environment.gaps.addLimit(new ScopeLimit(
                     "consecutive-faults",
-                    Integer.toString(count),
-                    "what " + (count < RepeatPolicy.DETECTION_PASS_COUNT ? "some " : "")
-                            + "faults cause only after more than " + count
-                            + " consecutive requests, such as the exhaustion of a larger pool"));
+                    "",
+                    "what a fault causes only after many consecutive requests, such as the exhaustion of a large pool: each met at least "
+                            + environment.getProfile().getMinBurstLength()));
         }
         return new QuiescenceResult.Passed(watch.passes().get(0));
     }
@@ -271,8 +272,18 @@ final class RecoveryCheck {
                         && environment
                                         .time
                                         .measureTimeSince(series.startNanos())
-                                        .compareTo(BURST_TIME_LIMIT)
+                                        .compareTo(getTimeLimit(series))
                                 < 0;
+    }
+
+    /** The repeats of a quick set have shown any leak, unless it needs hung connections. So a short window also shortens its burst. */
+    private Duration getTimeLimit(Series series) {
+        return series.results().size() >= MIN_QUICK_BURST_LENGTH
+                        && watch.passes().stream()
+                                .allMatch(pass -> RepeatPolicy.isQuick(pass)
+                                        && !environment.executor.settler.hasUnclosedCall(pass))
+                ? environment.file.timing().lateWindow()
+                : BURST_TIME_LIMIT;
     }
 
     private void awaitTime(Series series, Duration timeSinceStart) throws TargetException, InterruptedException {

@@ -10,6 +10,7 @@ import org.ldfi.targets.services.config.ServicesFile.Service;
 import org.ldfi.targets.services.history.Call;
 import org.ldfi.targets.services.history.Observation;
 import org.ldfi.targets.services.profile.CoverageGaps;
+import org.ldfi.targets.services.run.ExperimentAttempt;
 
 /** Adds to the verdict what no run can test, if it applies to the services. Thread-safe. */
 final class ScopeLimits {
@@ -46,7 +47,7 @@ final class ScopeLimits {
         if (file.expectation().command() != null && !file.usesRunId()) {
             addLimit(
                     "unkeyed-check",
-                    "what later requests commit of a faulted one: expect.command is repeated after them only with ${run_id} in the request");
+                    "what later requests commit of a faulted one, and the state after all but the last request under a lasting crash: expect.command tests them only with ${run_id} in the request");
         }
         if (hasProxiedCheck) {
             addLimit(
@@ -55,8 +56,9 @@ final class ScopeLimits {
         }
     }
 
-    /** Adds the limits of the {@code runs} by which {@code faults} have passed. */
-    synchronized void addPass(FaultSet faults, List<Observation> runs) {
+    /** Adds the limits of the {@code runs} by which {@code attempt} has passed. */
+    synchronized void addPass(ExperimentAttempt attempt, List<Observation> runs) {
+        FaultSet faults = attempt.experiment().faults();
         addEntryLimit(runs);
         addOpaqueLimits(runs);
         int passCount = Math.min(runs.size(), Math.max(file.repeatCount(), RepeatPolicy.DETECTION_PASS_COUNT));
@@ -81,10 +83,10 @@ final class ScopeLimits {
             addLimit(
                     "rare-late-failures",
                     "rare failures in late work, and after a fault has lasted: most sets get one window for each");
-            if (DelayedRuns.hasInstanceFault(faults) && !file.canRepeatUnderFaults()) {
+            if (DelayedRuns.hasInstanceFault(faults) && !attempt.canRepeatUnderFaults()) {
                 addLimit(
                         "rare-failures-after-mark-down",
-                        "rare failures once an instance is marked down: each state got one request for that. More need 'repeats' above 1, no 'reset', and ${run_id} in a request with a check");
+                        "rare failures once an instance is marked down: each state got one request for that. More need 'repeats' above 1, and requests that pass without 'reset'");
             }
         }
     }

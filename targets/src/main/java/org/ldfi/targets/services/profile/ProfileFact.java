@@ -21,6 +21,7 @@ public sealed interface ProfileFact
                 ProfileFact.CheckExpiry,
                 ProfileFact.ResetInterval,
                 ProfileFact.RequestLimit,
+                ProfileFact.BurstLength,
                 ProfileFact.FailingRestart {
     /** A request without faults has failed after runs with faults. */
     record BrokenRequest() implements ProfileFact {}
@@ -51,6 +52,9 @@ public sealed interface ProfileFact
 
     /** A new system is known to serve only {@code requestCount} consecutive requests like {@code faultFree}, as under a rate limit. */
     record RequestLimit(Experiment faultFree, int requestCount) implements ProfileFact {}
+
+    /** A passing burst has had {@code requestCount} requests. */
+    record BurstLength(int requestCount) implements ProfileFact {}
 
     /** Even without faults, {@code instance} starts again only with the whole system. */
     record FailingRestart(String instance) implements ProfileFact {}

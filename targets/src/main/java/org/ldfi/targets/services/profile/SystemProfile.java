@@ -87,6 +87,14 @@ public record SystemProfile(Set<ProfileFact> facts) {
                 .orElse(Integer.MAX_VALUE);
     }
 
+    /** A burst must have passed. */
+    public int getMinBurstLength() {
+        return streamFacts(ProfileFact.BurstLength.class)
+                .mapToInt(ProfileFact.BurstLength::requestCount)
+                .min()
+                .orElseThrow();
+    }
+
     public boolean hasFailingRestart(String instance) {
         return facts.contains(new ProfileFact.FailingRestart(instance));
     }

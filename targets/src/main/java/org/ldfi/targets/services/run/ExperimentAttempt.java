@@ -4,6 +4,7 @@ import java.time.Duration;
 import org.ldfi.model.CoverageGap;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.services.checker.RepeatPolicy;
 import org.ldfi.targets.services.process.LeaseQueue.Priority;
 import org.ldfi.targets.services.profile.OutdatedRunException;
 import org.ldfi.targets.services.profile.RunCache;
@@ -68,6 +69,13 @@ public record ExperimentAttempt(
                 || (mode == RunMode.HELD
                         && profile.mayHaveExpiredCheck(
                                 experiment, environment.file.timing().lateWindow()));
+    }
+
+    /** Returns whether the request may be repeated while its faults last. {@code reset} cannot run between those requests. */
+    public boolean canRepeatUnderFaults() {
+        return environment.file.repeatCount() > 1
+                && (environment.file.commands().reset() == null
+                        || omitReset().resetInterval >= RepeatPolicy.DETECTION_PASS_COUNT);
     }
 
     public boolean isCurrent() {

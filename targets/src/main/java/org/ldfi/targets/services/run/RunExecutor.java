@@ -271,7 +271,8 @@ public final class RunExecutor {
     private @Nullable RunResult checkRepeats(ExperimentAttempt attempt, List<RunResult> repeats)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         SystemProfile profile = attempt.environment().getProfile();
-        boolean checksOnlyLast = profile.hasLatestOnlyCheck(attempt.experiment())
+        boolean checksOnlyLast = !file.usesRunId()
+                || profile.hasLatestOnlyCheck(attempt.experiment())
                 || profile.mayHaveExpiredCheck(
                         attempt.experiment(), file.timing().lateWindow().plus(RepeatPolicy.TIME_LIMIT));
         for (RunResult repeat : repeats.subList(checksOnlyLast ? Math.max(0, repeats.size() - 1) : 0, repeats.size())) {
