@@ -23,6 +23,8 @@ configuration classes. Those of Kubernetes, gRPC, Spring's precedence and Microm
 - That an unknown class in `ignoreExceptions` must always remove every retry. Resilience4j's own demo retries three library classes and ignores a `BusinessException`, and lost all its retries.
   A class of the application cannot be a superclass of those, so it now counts only without such a list.
 - That a document without a `kind` in a file of Spring needs no notice. The property test removed a Deployment's `kind` at seed 305, and the replicas rose silently.
+- That a trace from which the import learns nothing cannot contradict a mesh. At seed 185 the only handler with a retry began to fail after it, a new import lost the retry, and the check was silent.
+- That Istio's default retries could be added without reading more of Kubernetes. They made each generous guess about ports, headless Services and gateways a false PASS, which a tester found within 20 minutes.
 
 **Measured** with `ImportRoundTrip --limits`, as missed and extra sets. The earlier figures are those of [mesh-import.md](mesh-import.md).
 

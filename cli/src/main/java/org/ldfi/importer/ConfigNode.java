@@ -262,6 +262,10 @@ final class ConfigNode {
         return Path.of(yaml.sourceName());
     }
 
+    Path getDirectory() {
+        return Objects.requireNonNull(getFile().toAbsolutePath().normalize().getParent());
+    }
+
     /** Omits the directory, so that the mesh does not depend on where it was imported. */
     String formatLocation() {
         return Formats.sanitizeText(getFile().getFileName() + ":" + yaml.line());

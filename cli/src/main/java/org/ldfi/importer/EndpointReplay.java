@@ -24,22 +24,22 @@ final class EndpointReplay {
     private static final int MIN_ABSENCE_COUNT = 5;
 
     private final Mesh.Endpoint endpoint;
-    private final Predicate<Step> hasHiddenRetries;
+
     private final Set<Step> tracedSteps = new HashSet<>();
     private final Map<Step, Long> absenceCounts = new HashMap<>();
+    /** The invocations that have a conditional step without the attribute of its condition. */
+    private final Map<Step, Long> unconditionalCounts = new HashMap<>();
+
     private final Set<String> differences = new TreeSet<>();
 
-    /** {@code hasHiddenRetries} accepts the steps whose retries are configured, which the caller's spans may not show. */
-    EndpointReplay(
-            Mesh.Endpoint endpoint,
-            Mesh.Endpoint newEndpoint,
-            EndpointProfile profile,
-            Predicate<Step> hasHiddenRetries) {
+    EndpointReplay(Mesh.Endpoint endpoint, Mesh.Endpoint newEndpoint, EndpointProfile profile) {
         this.endpoint = endpoint;
-        this.hasHiddenRetries = hasHiddenRetries;
+
         profile.occurrencesByShape.forEach((shape, occurrences) -> {
             if (shape.outcome() != SpanOutcome.UNKNOWN) {
                 compareShape(shape, occurrences, new ShapeReplay(endpoint, shape), new ShapeReplay(newEndpoint, shape));
+            } else if (shape.hasFailedAfterRetry()) {
+                compareUselessRetries(shape, new ShapeReplay(endpoint, shape), new ShapeReplay(newEndpoint, shape));
             }
         });
         Set<String> newStepNames = new HashSet<>();
@@ -87,6 +87,20 @@ final class EndpointReplay {
         }
     }
 
+    /** Reports a retry of the mesh after which each traced handler has failed, so that a new import lacks it. */
+    private void compareUselessRetries(HandlerShape shape, ShapeReplay replay, ShapeReplay newReplay) {
+        for (HandlerShape.Call call : shape.calls()) {
+            Predicate<Step> hasRetry = step -> !call.failures().isEmpty()
+                    && isRetried((Action.Call) step.action(), 0, call.failures().get(0));
+            if (newReplay.findStep(call).filter(hasRetry.negate()).isPresent()) {
+                replay.findStep(call)
+                        .filter(hasRetry)
+                        .ifPresent(step -> differences.add("after a retry of " + step.name()
+                                + ", it fails in the traces, and succeeds in the mesh"));
+            }
+        }
+    }
+
     private Set<EndpointId> listCallees() {
         Set<EndpointId> callees = new HashSet<>();
         endpoint.steps()
@@ -100,20 +114,25 @@ final class EndpointReplay {
 
     private void compareRetries(HandlerShape.Call traced, Step step, Step newStep) {
         Action.Call call = (Action.Call) step.action();
-        for (int index = 0; index < traced.failures().size() && !hasHiddenRetries.test(newStep); index++) {
+        Action.Call newCall = (Action.Call) newStep.action();
+        for (int index = 0; index < traced.failures().size(); index++) {
             Result result = traced.failures().get(index);
             boolean isRetried = index + 1 < traced.countAttempts();
             String point = step.name() + " after " + result.getLabel() + " in attempt " + (index + 1);
-            if (isRetried(call, index, result) == isRetried
-                    || isRetried((Action.Call) newStep.action(), index, result) != isRetried) {
+            if (isRetried(call, index, result) == isRetried || isRetried(newCall, index, result) != isRetried) {
                 continue;
             }
             if (isRetried) {
                 differences.add("the traces retry " + point + ", and the mesh does not");
-            } else if (call.retryBudget() == null && call.circuitBreaker() == null) {
+            } else if (!hasCounter(call) || hasCounter(newCall)) {
                 differences.add("the mesh retries " + point + ", and the traces do not");
             }
         }
+    }
+
+    /** A budget or breaker that only the mesh has may be why a trace gives up. */
+    private static boolean hasCounter(Action.Call call) {
+        return call.retryBudget() != null || call.circuitBreaker() != null;
     }
 
     private static boolean isRetried(Action.Call call, int attemptIndex, Result result) {
@@ -122,7 +141,20 @@ final class EndpointReplay {
 
     private void compareCondition(Step step, EndpointProfile.Occurrences occurrences) {
         if (step.when() instanceof Condition.AttributeIn condition) {
-            occurrences.valueCountsByAttribute.getOrDefault(condition.attribute(), Map.of()).keySet().stream()
+            Map<String, Long> counts = occurrences.valueCountsByAttribute.getOrDefault(condition.attribute(), Map.of());
+            // The profile omits a value that few traces have.
+            if (unconditionalCounts.merge(
+                            step,
+                            occurrences.count
+                                    - counts.values().stream()
+                                            .mapToLong(Long::longValue)
+                                            .sum(),
+                            Long::sum)
+                    >= RequestAttributes.MIN_TRACE_COUNT) {
+                differences.add("the traces have the step " + step.name() + " without the attribute "
+                        + condition.attribute() + ", and the mesh does not");
+            }
+            counts.keySet().stream()
                     .filter(value -> !condition.values().contains(value))
                     .forEach(value -> differences.add("the traces have the step " + step.name() + " if "
                             + condition.attribute() + " is " + value + ", and the mesh does not"));

@@ -27,6 +27,7 @@ final class EnvoySettings implements CallPolicy.Source {
     private final Collection<String> omissions;
     private final Optional<String> owner;
     private final Map<String, ConfigNode> clustersByName = new HashMap<>();
+    private final Map<String, Optional<String>> servicesByCluster = new HashMap<>();
     private final List<VirtualHost> virtualHosts = new ArrayList<>();
     /** The values that a call has used, with the name of each. */
     private final Map<ConfigNode, String> usedSections = new LinkedHashMap<>();
@@ -113,6 +114,10 @@ final class EnvoySettings implements CallPolicy.Source {
     }
 
     private Optional<String> findService(String clusterName) {
+        return servicesByCluster.computeIfAbsent(clusterName, this::resolveCluster);
+    }
+
+    private Optional<String> resolveCluster(String clusterName) {
         Stream<String> hosts =
                 Stream.ofNullable(clustersByName.get(clusterName)).flatMap(EnvoySettings::listAddresses);
         return Stream.concat(Stream.of(clusterName), hosts)
@@ -121,11 +126,23 @@ final class EnvoySettings implements CallPolicy.Source {
                 .findFirst();
     }
 
-    private List<String> listClusterNames(ConfigNode route, TracedCall call) {
+    /** A cluster that names no traced service may lead to the callee too, if its virtual host does. */
+    private List<String> listClusterNames(ConfigNode route, VirtualHost host, TracedCall call) {
+        Optional<String> service = Optional.of(call.callee().service());
         return listClusterNames(route).stream()
-                .filter(name ->
-                        findService(name).equals(Optional.of(call.callee().service())))
+                .filter(name -> findService(name).equals(service)
+                        || (findService(name).isEmpty()
+                                && (isNamedBy(host, call)
+                                        || host.routes().stream()
+                                                .flatMap(other -> listClusterNames(other).stream())
+                                                .map(this::findService)
+                                                .anyMatch(service::equals))))
                 .toList();
+    }
+
+    private static boolean isNamedBy(VirtualHost host, TracedCall call) {
+        return host.node().listTexts("domains").stream()
+                .anyMatch(domain -> call.hosts().contains(StringUtils.substringBefore(domain, ':')));
     }
 
     @Override
@@ -133,10 +150,8 @@ final class EnvoySettings implements CallPolicy.Source {
         if (call.getProtocol() == Protocol.OTHER) {
             return List.of();
         }
-        List<VirtualHost> namedHosts = virtualHosts.stream()
-                .filter(host -> host.node().listTexts("domains").stream()
-                        .anyMatch(domain -> call.hosts().contains(StringUtils.substringBefore(domain, ':'))))
-                .toList();
+        List<VirtualHost> namedHosts =
+                virtualHosts.stream().filter(host -> isNamedBy(host, call)).toList();
         // If no route to the callee matches, another proxy has changed the request, and each of them may apply.
         return Stream.<Supplier<List<CallPolicy>>>of(
                         () -> listPolicies(namedHosts, call, call.lines()),
@@ -158,7 +173,7 @@ final class EnvoySettings implements CallPolicy.Source {
                     .map(line -> mayRewrite ? line.toLineBeforeRewrite() : line)
                     .flatMap(line -> Match.selectFirstMatches(host.routes(), route -> matchRoute(route, line)).stream())
                     .distinct()
-                    .forEach(route -> listClusterNames(route, call)
+                    .forEach(route -> listClusterNames(route, host, call)
                             .forEach(name -> policies.add(readRoute(route, host, name, call))));
         }
         return policies;

@@ -77,7 +77,9 @@ final class HandlerAnalysis {
             return outcome;
         }
         if (client != null && (getOutcome(client).isFailure() || getOutcome(client) == SpanOutcome.REJECTED)) {
-            return client.tags().containsKey(SpanSummaries.ERROR_STATUS) ? SpanOutcome.ERROR : SpanOutcome.UNKNOWN;
+            return getOutcome(client) == SpanOutcome.ERROR && client.tags().containsKey(SpanSummaries.ERROR_STATUS)
+                    ? SpanOutcome.ERROR
+                    : SpanOutcome.UNKNOWN;
         }
         return outcome == SpanOutcome.UNMARKED && !profile.hasSuccessStatus ? SpanOutcome.OK : SpanOutcome.UNKNOWN;
     }
@@ -85,13 +87,14 @@ final class HandlerAnalysis {
     private void addAttempt(Attempt attempt, EndpointId callee) {
         TraceSpan span = attempt.getSpan();
         CallProfile call = profile.callsByCallee.computeIfAbsent(callee, key -> new CallProfile());
-        call.requests.addAttempt(attempt);
+
         long endUs = span.startUs() + span.getDurationUs();
         // The callee's clock may be skewed, so its span shows no overlap with the end of the handler.
         if (attempt.client() == null && span.kind() != TraceSpan.Kind.CONSUMER && handler.hasEnd()) {
             endUs = Math.min(endUs, handler.endUs());
         }
         Result result = classifyAttempt(attempt);
+        call.requests.addAttempt(attempt, result == Result.ERROR);
         isAmbiguous |= result != Result.OK && !span.hasEnd();
         String instance =
                 attempt.callees().isEmpty() ? "" : attempt.callees().get(0).instance();
@@ -177,19 +180,18 @@ final class HandlerAnalysis {
                 || chain.endUs <= handler.endUs() + END_TOLERANCE_US + (isCoarse ? COARSE_CLOCK_US : 0);
     }
 
+    private boolean hasFailedAfterRetry() {
+        return (outcome.isFailure() || outcome == SpanOutcome.REJECTED)
+                && chains.stream().allMatch(chain -> chain.hasSucceeded)
+                && chains.stream().anyMatch(chain -> !chain.failures.isEmpty());
+    }
+
+    /** Without a failed call, the status of the handler decides nothing. */
     private SpanOutcome getShapeOutcome(List<Chain> failedChains) {
-        if (isAmbiguous) {
+        if (isAmbiguous || hasFailedAfterRetry()) {
             return SpanOutcome.UNKNOWN;
         }
-        if (!failedChains.isEmpty()) {
-            return outcome;
-        }
-        // If the handler fails although each retry has succeeded, those may be other requests with the same path.
-        if ((outcome.isFailure() || outcome == SpanOutcome.REJECTED)
-                && chains.stream().anyMatch(chain -> !chain.failures.isEmpty())) {
-            return SpanOutcome.UNKNOWN;
-        }
-        return outcome == SpanOutcome.UNKNOWN ? SpanOutcome.OK : outcome;
+        return outcome == SpanOutcome.UNKNOWN && failedChains.isEmpty() ? SpanOutcome.OK : outcome;
     }
 
     HandlerShape createShape() {
@@ -230,7 +232,7 @@ final class HandlerAnalysis {
         if (shapeOutcome == SpanOutcome.OK && handler.hasEnd()) {
             profile.ownTimesUs.accept(Math.max(0, handler.getDurationUs() - waitTimeUs));
         }
-        return new HandlerShape(shapeOutcome, calls);
+        return new HandlerShape(shapeOutcome, calls, hasFailedAfterRetry());
     }
 
     private static @Nullable EndpointId findFailedPredecessor(Chain chain, List<Chain> failedChains) {

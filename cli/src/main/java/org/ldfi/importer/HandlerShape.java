@@ -9,8 +9,9 @@ import org.ldfi.mesh.Result;
  *
  * @param outcome {@code UNKNOWN} if the invocation does not show how the handler deals with its failed attempts
  * @param calls by stage, and then by callee
+ * @param hasFailedAfterRetry whether the handler has failed although each retry has succeeded. Those may be other requests with the same path
  */
-record HandlerShape(SpanOutcome outcome, List<Call> calls) {
+record HandlerShape(SpanOutcome outcome, List<Call> calls, boolean hasFailedAfterRetry) {
     /**
      * A call with its retries.
      *

@@ -27,6 +27,10 @@ final class IstioRoutes {
      */
     record Destination(String host, String subset) {
         static final Destination DEFAULT = new Destination("", "");
+
+        Set<String> listHosts(TracedCall call) {
+            return host.isEmpty() ? call.hosts() : Set.of(host);
+        }
     }
 
     /** What the routes that name a traced service in {@code sourceLabels} select. */

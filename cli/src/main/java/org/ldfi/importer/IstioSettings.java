@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.ldfi.importer.IstioRoutes.Destination;
@@ -25,6 +26,9 @@ final class IstioSettings implements CallPolicy.Source {
      */
     private record Forwarding(
             ConfigNode origin, Optional<ConfigNode> route, boolean hasRetries, Destination destination) {}
+
+    /** A gateway has routes of its own, which are not imported. */
+    private static final Pattern GATEWAY_NAME = Pattern.compile("istio-\\w*gateway.*");
 
     private final KubernetesCluster cluster;
     private final KubernetesSettings workloads;
@@ -57,9 +61,9 @@ final class IstioSettings implements CallPolicy.Source {
     /**
      * Decides which callers have a sidecar. Call it first.
      *
-     * @param tracedSidecars the services whose sidecars have recorded spans
+     * @param tracedSidecars as {@link TraceProfile#sidecarsByService}
      */
-    void detectSidecars(Collection<TracedCall> calls, Set<String> tracedSidecars) {
+    void detectSidecars(Collection<TracedCall> calls, Map<String, Boolean> tracedSidecars) {
         calls.stream().collect(Collectors.groupingBy(TracedCall::caller)).forEach((caller, callerCalls) -> {
             boolean hasRule = callerCalls.stream()
                     .anyMatch(call -> !routes.selectVirtualServices(call)
@@ -68,7 +72,10 @@ final class IstioSettings implements CallPolicy.Source {
                             || !selectRules(call, rule -> true).resources().isEmpty());
             Optional<Match> declared = cluster.findSidecar(caller);
             Match match = declared.orElse(Match.of(hasRule));
-            if (tracedSidecars.contains(caller)) {
+            if (!tracedSidecars.getOrDefault(
+                    caller, !GATEWAY_NAME.matcher(caller).matches())) {
+                match = Match.NO;
+            } else if (tracedSidecars.containsKey(caller)) {
                 match = declared.equals(Optional.of(Match.NO)) ? Match.MAYBE : Match.YES;
             } else if (hasRule && declared.isEmpty()) {
                 omissions.add(
@@ -90,7 +97,8 @@ final class IstioSettings implements CallPolicy.Source {
         }
         String service = call.callee().service();
         Protocol protocol = call.getProtocol();
-        boolean mayBeHttp = protocol != Protocol.OTHER && protocol != Protocol.HTTPS && cluster.hasHttpPort(service);
+        Match hasHttpPort = cluster.matchHttpPort(call);
+        boolean mayBeHttp = protocol != Protocol.OTHER && protocol != Protocol.HTTPS && hasHttpPort != Match.NO;
         IstioRules.Selection virtualServices =
                 mayBeHttp ? routes.selectVirtualServices(call) : new IstioRules.Selection(List.of(), false);
         List<Forwarding> forwardings = new ArrayList<>();
@@ -114,6 +122,9 @@ final class IstioSettings implements CallPolicy.Source {
                     .findFirst()
                     .ifPresent(origin -> forwardings.add(new Forwarding(
                             origin, Optional.empty(), mayBeHttp && protocol != Protocol.UNKNOWN, Destination.DEFAULT)));
+        }
+        if (hasHttpPort == Match.MAYBE && !forwardings.isEmpty()) {
+            forwardings.add(new Forwarding(forwardings.get(0).origin(), Optional.empty(), false, Destination.DEFAULT));
         }
         return forwardings;
     }
@@ -143,12 +154,11 @@ final class IstioSettings implements CallPolicy.Source {
     }
 
     private Stream<Map<String, String>> listSelectors(TracedCall call, Destination destination) {
-        Set<String> hosts =
-                destination.host().isEmpty() && !call.hosts().isEmpty() ? call.hosts() : Set.of(destination.host());
         Stream<Map<String, String>> subsets = destination.subset().isEmpty()
                 ? Stream.of(Map.of())
                 : listSubsetNodes(call, destination.subset()).stream().map(node -> node.readLabels("labels"));
-        return subsets.flatMap(labels -> hosts.stream().flatMap(host -> cluster.listSelectors(host, labels)));
+        return subsets.flatMap(
+                labels -> cluster.listSelectors(call.callee().service(), destination.listHosts(call), labels));
     }
 
     /** The replicas of each service must be final. */
@@ -174,7 +184,9 @@ final class IstioSettings implements CallPolicy.Source {
                         : List.of(new CallPolicy(forwarding.origin()))) {
                     if (!hasKnownReplicas
                             || traffic.isPassthrough()
-                            || cluster.isHeadless(call.callee().service())) {
+                            || cluster.isHeadless(
+                                    call.callee().service(),
+                                    forwarding.destination().listHosts(call))) {
                         policy.hasFailover = false;
                     }
                     traffic.addLimits(

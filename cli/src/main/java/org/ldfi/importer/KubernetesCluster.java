@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.Strings;
 
 /** Relates the traced services to the workloads, Services and Namespaces of Kubernetes. */
@@ -28,7 +28,6 @@ final class KubernetesCluster {
     /** The Service resources, by the traced service that they lead to. */
     private final Map<String, List<ConfigNode>> resourcesByService = new HashMap<>();
 
-    private final Map<String, List<ConfigNode>> resourcesByHost;
     private final Map<String, String> servicesByHost = new HashMap<>();
     private final Map<String, List<ConfigNode>> namespacesByName;
 
@@ -40,8 +39,8 @@ final class KubernetesCluster {
                         .computeIfAbsent(service, key -> new ArrayList<>())
                         .add(workload)));
         namespacesByName = groupByName(resources, "Namespace");
-        resourcesByHost = groupByName(resources, "Service");
-        resourcesByHost.forEach((name, documents) -> addService(MeshNames.formatName(name), documents, omissions));
+        groupByName(resources, "Service")
+                .forEach((name, documents) -> addService(MeshNames.formatName(name), documents, omissions));
         workloads.stream()
                 .filter(workload -> findService(workload).isEmpty()
                         && selectedWorkloadsByService.values().stream()
@@ -128,16 +127,31 @@ final class KubernetesCluster {
         return servicesByHost.getOrDefault(name, name);
     }
 
-    /** Returns the labels that the Service {@code host} may require of its pods, besides {@code labels}. */
-    Stream<Map<String, String>> listSelectors(String host, Map<String, String> labels) {
-        List<ConfigNode> resources = resourcesByHost.getOrDefault(StringUtils.substringBefore(host, '.'), List.of());
-        return resources.isEmpty()
-                ? Stream.of(labels)
-                : resources.stream().map(resource -> {
-                    Map<String, String> selector = resource.readLabels("spec", "selector");
-                    selector.putAll(labels);
-                    return selector;
-                });
+    /** Returns the Services of {@code service} that {@code hosts} name, or else those with its own name, or else all. */
+    private List<ConfigNode> listServices(String service, Set<String> hosts) {
+        List<ConfigNode> resources = resourcesByService.getOrDefault(service, List.of());
+        // The host of one pod has the name of its Service in the second label.
+        return Stream.<Predicate<String>>of(
+                        name -> hosts.stream().anyMatch(host -> host.equals(name) || host.startsWith(name + ".")),
+                        name -> hosts.stream().anyMatch(host -> (host + ".").contains("." + name + ".")),
+                        service::equals)
+                .map(filter -> resources.stream()
+                        .filter(resource -> filter.test(resource.getText("metadata", "name")))
+                        .toList())
+                .filter(selected -> !selected.isEmpty())
+                .findFirst()
+                .orElse(resources);
+    }
+
+    /** Returns the labels that the pods behind {@code hosts} may have to have, with {@code labels} among them. */
+    Stream<Map<String, String>> listSelectors(String service, Set<String> hosts, Map<String, String> labels) {
+        List<Map<String, String>> selectors = listServices(service, hosts).stream()
+                .map(resource -> resource.readLabels("spec", "selector"))
+                .filter(selector ->
+                        listServingWorkloads(service).stream().anyMatch(workload -> workload.hasLabels(selector)))
+                .toList();
+        selectors.forEach(selector -> selector.putAll(labels));
+        return selectors.isEmpty() ? Stream.of(labels) : selectors.stream();
     }
 
     /** Returns the Services and workloads of {@code service}. */
@@ -148,21 +162,26 @@ final class KubernetesCluster {
     }
 
     /** A proxy sends each attempt of a call to a headless Service to the address that the caller has chosen. */
-    boolean isHeadless(String service) {
-        List<ConfigNode> resources = resourcesByService.getOrDefault(service, List.of());
-        return !resources.isEmpty()
-                && resources.stream()
-                        .allMatch(resource ->
-                                resource.getText("spec", "clusterIP").equals("None"));
+    boolean isHeadless(String service, Set<String> hosts) {
+        return listServices(service, hosts).stream()
+                .anyMatch(resource -> resource.getText("spec", "clusterIP").equals("None"));
     }
 
-    /** Returns whether Istio parses HTTP on a port of {@code service}. It detects the protocol of a port that declares none. */
-    boolean hasHttpPort(String service) {
-        List<String> protocols = resourcesByService.getOrDefault(service, List.of()).stream()
+    /** Returns whether Istio parses HTTP on the port of {@code call}. It detects the protocol of a port that declares none. */
+    Match matchHttpPort(TracedCall call) {
+        List<ConfigNode> ports = listServices(call.callee().service(), call.hosts()).stream()
                 .flatMap(resource -> resource.listItems("spec", "ports").stream())
-                .map(port -> port.findText("appProtocol").orElse(port.getText("name")))
                 .toList();
-        return protocols.isEmpty() || !protocols.stream().allMatch(OPAQUE_PROTOCOL.asMatchPredicate());
+        List<ConfigNode> tracedPorts = ports.stream()
+                .filter(port -> call.ports().contains(port.getText("port")))
+                .toList();
+        return ports.isEmpty()
+                ? Match.YES
+                : Match.ofCases((tracedPorts.isEmpty() ? ports : tracedPorts)
+                        .stream()
+                                .map(port -> Match.of(!OPAQUE_PROTOCOL
+                                        .matcher(port.findText("appProtocol").orElse(port.getText("name")))
+                                        .matches())));
     }
 
     Match matchNamespace(String service, String namespace) {
@@ -211,6 +230,9 @@ final class KubernetesCluster {
                 .toList();
         boolean isInjected = workload.listContainers()
                 .anyMatch(container -> container.getText("name").equals("istio-proxy"));
+        if (annotations.getOrDefault("inject.istio.io/templates", "").contains("gateway")) {
+            return Optional.of(Match.NO);
+        }
         String setting =
                 workload.podLabels().getOrDefault(INJECTION_KEY, annotations.getOrDefault(INJECTION_KEY, "true"));
         if (!isInjected

@@ -200,6 +200,15 @@ final class KubernetesSettings {
                                         || !replicas.zones().equals(smallest.zones()))));
     }
 
+    /** Of the workloads of its name, an autoscaler belongs to those with its namespace, and then to those in its directory. */
+    private static int rankTarget(Workload workload, ConfigNode autoscaler) {
+        return (workload.namespace().equals(Workload.getNamespace(autoscaler)) ? 2 : 0)
+                + (workload.layers().stream()
+                                .anyMatch(layer -> layer.getDirectory().equals(autoscaler.getDirectory()))
+                        ? 1
+                        : 0);
+    }
+
     /** An autoscaler may go down to its minimum. Both counts are 1 by default. */
     private int countReplicas(Workload workload) {
         int count = workload.findNode("spec", "replicas")
@@ -212,7 +221,10 @@ final class KubernetesSettings {
                                         .findText("spec", "scaleTargetRef", "kind")
                                         .map(workload.getOrigin()::hasKind)
                                         .orElse(true)
-                                && workload.mayBeInNamespace(Workload.getNamespace(autoscaler)))
+                                && workload.mayBeInNamespace(Workload.getNamespace(autoscaler))
+                                && cluster.getWorkloads().stream()
+                                        .noneMatch(other -> other.name().equals(workload.name())
+                                                && rankTarget(other, autoscaler) > rankTarget(workload, autoscaler)))
                 .mapToInt(autoscaler -> autoscaler
                         .findInteger(0, Integer.MAX_VALUE, "spec", "minReplicas")
                         .orElse(1))

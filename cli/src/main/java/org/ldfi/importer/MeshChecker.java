@@ -101,8 +101,12 @@ public final class MeshChecker {
                     && (!isKnown || getProfile(entry).rootCount > 0)
                     && !omissions.contains(MeshImporter.describeRemovedFlow(MeshDrafter.formatFlowName(entry)))) {
                 result.differences()
-                        .add(entry + ": traces start here, and the mesh has no such "
-                                + (isKnown ? "flow" : "endpoint"));
+                        .add(
+                                entry + ": traces start here, and the mesh has no such "
+                                        + (isKnown ? "flow" : "endpoint")
+                                        + (isKnown || result.untracedEndpoints().isEmpty()
+                                                ? ""
+                                                : "; if an earlier release or other code gave it another name, import the mesh again"));
             }
         }
     }
@@ -143,7 +147,7 @@ public final class MeshChecker {
                         trees.path(name).path("endpoints").path(id.name()),
                         newTrees.path(name).path("endpoints").path(id.name()),
                         draftedSteps);
-                replayEndpoint(id, endpoint, findEndpoint(newMesh, id), draftedSteps);
+                replayEndpoint(id, endpoint, findEndpoint(newMesh, id));
             }
         }
     }
@@ -158,18 +162,19 @@ public final class MeshChecker {
             JsonNode newCall = newCalls.get(name);
             if (newCall != null) {
                 String subject = MeshComments.formatSubject(id.toString(), name);
-                String notice = MeshConfiguration.formatRetryNotice(subject);
+                String notice = MeshConfiguration.formatNotice(subject, "retries");
                 values.compareCall(
                         new ValueComparison.Subject(subject, call, newCall, draftedSteps.getOrDefault(name, Map.of())),
                         findSettings(omissions, notice).isPresent()
                                 && findSettings(newOmissions, notice).isEmpty(),
+                        findSettings(omissions, MeshConfiguration.formatNotice(subject, "timeout"))
+                                .isPresent(),
                         getProfile(id)
                                 .callsByCallee
                                 .getOrDefault(
                                         MeshDrafter.parseCallee(
                                                 newCall.path("call").asString()),
-                                        new EndpointProfile.CallProfile())
-                                .successTimesUs);
+                                        new EndpointProfile.CallProfile()));
             }
         });
     }
@@ -187,20 +192,13 @@ public final class MeshChecker {
     }
 
     /** An endpoint that a new import leaves out has no flow and no caller in these traces. */
-    private void replayEndpoint(
-            EndpointId id,
-            Mesh.Endpoint endpoint,
-            Optional<Mesh.Endpoint> newEndpoint,
-            Map<String, Map<String, Object>> draftedSteps) {
+    private void replayEndpoint(EndpointId id, Mesh.Endpoint endpoint, Optional<Mesh.Endpoint> newEndpoint) {
         EndpointProfile profile = getProfile(id);
         if (profile.occurrencesByShape.isEmpty() && !endpoint.steps().isEmpty()) {
             result.untracedEndpoints().add(id.toString());
         }
         EndpointReplay replay = new EndpointReplay(
-                endpoint,
-                newEndpoint.orElse(new Mesh.Endpoint(id.name(), 0, List.of(), List.of())),
-                profile,
-                step -> StepValues.isConfigured(draftedSteps.getOrDefault(step.name(), Map.of()), "attempts"));
+                endpoint, newEndpoint.orElse(new Mesh.Endpoint(id.name(), 0, List.of(), List.of())), profile);
         replay.getDifferences().forEach(difference -> result.differences().add(id + ": " + difference));
         replay.listUnexercisedFallbacks()
                 .forEach(name -> result.unexercisedFallbacks().add(id + ": " + name));

@@ -38,7 +38,7 @@ final class MeshConfiguration {
 
     /**
      * Returns the settings that no step may show exactly, by the start of their omission. Those are the
-     * {@linkplain IstioRoutes#describeCallerRoutes routes that name their caller}, and the {@linkplain #formatRetryNotice retries of each call}.
+     * {@linkplain IstioRoutes#describeCallerRoutes routes that name their caller}, and the {@linkplain #formatNotice settings of each call}.
      */
     static Map<String, String> applyDocuments(
             Map<String, Object> mesh, TraceProfile traces, List<ConfigNode> documents, Collection<String> omissions) {
@@ -48,9 +48,9 @@ final class MeshConfiguration {
         return configuration.settingsByNotice;
     }
 
-    /** Starts the omission for a step that combines traced and configured retries. */
-    static String formatRetryNotice(String subject) {
-        return subject + " has the retries of the traces, combined with the configured ";
+    /** Starts the omission for a step that combines configured settings with its traced {@code retries} or {@code timeout}. */
+    static String formatNotice(String subject, String tracedSetting) {
+        return subject + " has the " + tracedSetting + " of the traces, combined with the configured ";
     }
 
     private void addDocuments(List<ConfigNode> documents) {
@@ -103,13 +103,18 @@ final class MeshConfiguration {
         KubernetesSettings workloads = new KubernetesSettings(cluster, documents, services, omissions);
         IstioSettings istio = new IstioSettings(documents, cluster, workloads, services, omissions);
         GrpcSettings grpc = new GrpcSettings(grpcDocuments, services.keySet(), omissions);
-        istio.detectSidecars(steps.stream().map(CallStep::call).toList(), traces.sidecarServices());
+        istio.detectSidecars(steps.stream().map(CallStep::call).toList(), traces.sidecarsByService());
         Map<String, Set<Map<String, String>>> subsetsByService = new HashMap<>();
         steps.forEach(step -> subsetsByService
                 .computeIfAbsent(step.call().callee().service(), key -> new LinkedHashSet<>())
                 .addAll(istio.listSubsetLabels(step.call())));
         services.keySet()
-                .forEach(name -> workloads.applyWorkloads(name, subsetsByService.getOrDefault(name, Set.of(Map.of()))));
+                .forEach(name -> workloads.applyWorkloads(
+                        name,
+                        subsetsByService.containsKey(name)
+                                ? subsetsByService.get(name)
+                                : cluster.listSelectors(name, Set.of(), Map.of())
+                                        .toList()));
         for (CallStep step : steps) {
             String caller = step.call().caller();
             // A request passes the tools in this order.
@@ -131,6 +136,7 @@ final class MeshConfiguration {
     /** Each item of {@code tools} has the configurations of one tool, of which the caller has one. */
     private void applyTools(CallStep step, List<List<CallPolicy.Source>> tools) {
         boolean hasTracedRetries = StepValues.getNumber(step.keys(), "attempts") > 1;
+        boolean hasConfiguredRetries = false;
         List<String> descriptions = new ArrayList<>();
         for (List<CallPolicy.Source> sources : tools) {
             List<List<CallPolicy>> alternatives = sources.stream()
@@ -142,7 +148,8 @@ final class MeshConfiguration {
                 policies.add(new CallPolicy(policies.get(0).origin));
             }
             PolicyAlternatives.applyPolicies(step.keys(), policies, omissions);
-            if (policies.stream().anyMatch(policy -> policy.attemptCount > 1)) {
+            hasConfiguredRetries |= policies.stream().anyMatch(policy -> policy.attemptCount > 1);
+            if (!policies.isEmpty()) {
                 descriptions.add(policies.stream()
                         .map(CallPolicy::describeSettings)
                         .distinct()
@@ -150,10 +157,18 @@ final class MeshConfiguration {
                         .collect(Collectors.joining(" or ")));
             }
         }
-        String notice = formatRetryNotice(step.subject());
-        settingsByNotice.put(notice, descriptions.isEmpty() ? "{}" : String.join(" and ", descriptions));
-        if (hasTracedRetries && !descriptions.isEmpty()) {
-            omissions.add(notice + settingsByNotice.get(notice));
+        String settings = descriptions.isEmpty() ? "{}" : String.join(" and ", descriptions);
+        boolean hasTracedTimeout = StepValues.isObserved(step.keys(), "timeout_ms")
+                || (StepValues.isObserved(step.keys(), "deadline_ms")
+                        && StepValues.getNumber(step.keys(), "deadline_ms") > 0);
+        addSettings(formatNotice(step.subject(), "retries"), settings, hasTracedRetries && hasConfiguredRetries);
+        addSettings(formatNotice(step.subject(), "timeout"), settings, hasTracedTimeout && !descriptions.isEmpty());
+    }
+
+    private void addSettings(String notice, String settings, boolean isCombined) {
+        settingsByNotice.put(notice, settings);
+        if (isCombined) {
+            omissions.add(notice + settings);
         }
     }
 

@@ -18,6 +18,7 @@ final class SpanNames {
     private final Map<String, Set<String>> qualifiedServicesByName = new HashMap<>();
 
     private final Map<String, String> namesByQualifiedService = new HashMap<>();
+    private final Set<String> gateways = new HashSet<>();
     private final Set<String> knownEndpointNames;
 
     /** {@code knownEndpointNames} are in a mesh already, so they need no further traces. */
@@ -37,6 +38,9 @@ final class SpanNames {
                     traceIds.add(summary.traceId());
                 }
             }
+        }
+        if (summary.tags().containsKey(SpanSummaries.GATEWAY)) {
+            gateways.add(summary.service());
         }
         String namespace = summary.findTag(SpanSummaries.SIDECAR_NAMESPACE);
         if (!namespace.isEmpty() && !namesByQualifiedService.containsKey(summary.service())) {
@@ -77,10 +81,12 @@ final class SpanNames {
                 : genericName;
     }
 
-    /** Returns the names in the mesh of the services that have an Istio sidecar. */
-    Set<String> listSidecarServices() {
+    /** Returns, for the name in the mesh of each service that an Istio proxy has traced, whether that is a sidecar and no gateway. */
+    Map<String, Boolean> listSidecars() {
         return namesByQualifiedService.keySet().stream()
-                .map(service -> MeshNames.formatName(getServiceName(service)))
-                .collect(Collectors.toSet());
+                .collect(Collectors.toMap(
+                        service -> MeshNames.formatName(getServiceName(service)),
+                        service -> !gateways.contains(service),
+                        Boolean::logicalAnd));
     }
 }

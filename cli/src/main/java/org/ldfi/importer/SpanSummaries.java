@@ -38,6 +38,10 @@ final class SpanSummaries {
     static final String ERROR_STATUS = "error-status";
     /** Present if the name holds the value of an attribute. It is the name without that value. */
     static final String GENERIC_NAME = "generic-name";
+    /** The port that a client calls. */
+    static final String PORT = "port";
+    /** Present if an Istio gateway has recorded the span. */
+    static final String GATEWAY = "gateway";
     /** The namespace of the Istio sidecar that has recorded the span. */
     static final String SIDECAR_NAMESPACE = "sidecar-namespace";
     /** Starts the key of each attribute that may select a branch. */
@@ -99,7 +103,7 @@ final class SpanSummaries {
         Kind kind = isQuery && !span.isMessaging() ? Kind.CLIENT : span.kind();
         SpanOutcome outcome = SpanOutcome.classifySpan(span);
         tags.put(OUTCOME, outcome.name());
-        if (outcome == SpanOutcome.ERROR && !SpanOutcome.findStatus(span).matches("[1-4]..|OK|")) {
+        if (outcome.isFailure() && !SpanOutcome.findStatus(span).matches("[1-4]..|OK|DEADLINE_EXCEEDED|CANCELL?ED|")) {
             tags.put(ERROR_STATUS, StringUtils.left(SpanOutcome.findStatus(span), MAX_TEXT_LENGTH));
         }
         addSidecarNamespace(span, tags);
@@ -124,6 +128,12 @@ final class SpanSummaries {
             tags.put(PEER, findPeer(span, hasOrigin ? "http://" + origin.group(1) : ""));
             if (hasOrigin) {
                 tags.put(ORIGIN, Integer.toString(origin.group(1).hashCode()));
+            }
+            String port = hasOrigin
+                    ? StringUtils.defaultIfEmpty(StringUtils.substringAfterLast(origin.group(1), ':'), "80")
+                    : span.findTag("server.port", "net.peer.port");
+            if (StringUtils.isNumeric(port)) {
+                tags.put(PORT, port);
             }
         } else {
             String zone = span.findTag(TraceSpan.ZONE_TAG);
@@ -161,6 +171,9 @@ final class SpanSummaries {
         }
         if (!namespace.isEmpty()) {
             tags.put(SIDECAR_NAMESPACE, namespace);
+            if (span.findTag("node_id").startsWith("router~")) {
+                tags.put(GATEWAY, "true");
+            }
         }
     }
 
@@ -188,7 +201,9 @@ final class SpanSummaries {
                     method,
                     path.substring(0, literalLength),
                     !path.isEmpty() && literalLength == path.length() && url.length() < MAX_TEXT_LENGTH);
-        } else if (request.isQuery() || span.isMessaging()) {
+        } else if (request.isQuery()
+                || span.isMessaging()
+                || !span.findDestination().isEmpty()) {
             line = new RequestLine(Protocol.OTHER, isServer, "", "", false);
         } else if (!rpcMethod.isEmpty() || span.tags().containsKey("previous-rpc-attempts")) {
             line = RequestLine.UNKNOWN;
@@ -245,7 +260,7 @@ final class SpanSummaries {
         if (kind == Kind.PRODUCER || kind == Kind.CONSUMER) {
             String verb = kind == Kind.PRODUCER ? "send" : "process";
             String template = span.findTag("messaging.destination.template");
-            String destination = span.findTag("messaging.destination.name", "messaging.destination", "kafka.topic");
+            String destination = span.findDestination();
             if (span.findTag(
                             "messaging.destination.temporary",
                             "messaging.destination.anonymous",
@@ -276,8 +291,14 @@ final class SpanSummaries {
             return convertCached(namesByRoute, method + " " + route, MeshNames::formatName);
         }
         // The name of a client's span may hold anything that it sends.
-        return convertSpanName(
-                method.isEmpty() || (kind != Kind.CLIENT && !span.name().isEmpty()) ? span.name() : method);
+        if (!method.isEmpty() && (kind == Kind.CLIENT || span.name().isEmpty())) {
+            return convertSpanName(method);
+        }
+        // A span of any kind may be named after the destination of its message.
+        if (!span.findDestination().isEmpty()) {
+            tags.put(GENERIC_NAME, "message");
+        }
+        return convertSpanName(span.name());
     }
 
     private String findQueryOperation(TraceSpan span, Map<String, String> tags) {

@@ -99,8 +99,7 @@ final class SpringApplications {
         properties
                 .listTexts("spring.config.activate.on-cloud-platform")
                 .forEach(platform -> profiles.add("!" + platform));
-        Path directory = Objects.requireNonNull(
-                node.getFile().toAbsolutePath().normalize().getParent());
+        Path directory = node.getDirectory();
         boolean isInConfigDirectory = directory.endsWith(CONFIG_DIRECTORY);
         Matcher file = DEFAULT_FILE.matcher(String.valueOf(node.getFile().getFileName()));
         int rank = isInConfigDirectory ? 10 : 0;
@@ -135,7 +134,15 @@ final class SpringApplications {
                 .orElse(List.of());
     }
 
-    /** Spring does not define the precedence of a file with another name, so it may have the highest. */
+    private static boolean mayBeActive(String condition, List<String> activeProfiles) {
+        boolean isNegation = condition.startsWith("!") && StringUtils.containsNone(condition, "&|(");
+        return isNegation
+                ? !activeProfiles.contains(condition.substring(1).strip())
+                : condition.contains("!")
+                        || Stream.of(StringUtils.split(condition, " &|()")).anyMatch(activeProfiles::contains);
+    }
+
+    /** A file with another name may have the highest precedence, and so may each active profile, since the environment can reorder them. */
     private static Stream<SpringProperties> listAlternatives(List<Document> documents) {
         List<Document> unconditional = documents.stream()
                 .filter(document -> document.profiles().isEmpty())
@@ -152,18 +159,21 @@ final class SpringApplications {
         }
         List<Document> active = documents.stream()
                 .filter(document -> document.profiles().isEmpty()
-                        || document.profiles().stream()
-                                .anyMatch(condition -> condition.contains("!")
-                                        || Stream.of(StringUtils.split(condition, " &|()"))
-                                                .anyMatch(activeProfiles::contains)))
+                        || document.profiles().stream().anyMatch(condition -> mayBeActive(condition, activeProfiles)))
                 .toList();
-        Stream<List<Document>> orders = documents.stream()
+        Stream<Predicate<Document>> overridingFiles = documents.stream()
                 .filter(document -> !document.isDefaultFile())
                 .map(document -> document.node().getFile())
                 .distinct()
-                .map(file -> active.stream()
-                        .sorted(Comparator.comparing(
-                                document -> document.node().getFile().equals(file)))
+                .map(file -> document -> document.node().getFile().equals(file));
+        Stream<Predicate<Document>> overridingProfiles = active.stream()
+                .map(Document::profiles)
+                .filter(profiles -> !profiles.isEmpty())
+                .distinct()
+                .map(profiles -> document -> document.profiles().equals(profiles));
+        Stream<List<Document>> orders = Stream.concat(overridingFiles, overridingProfiles)
+                .map(isLast -> active.stream()
+                        .sorted(Comparator.comparing(isLast::test))
                         .toList());
         return Stream.concat(Stream.of(unconditional, active), orders)
                 .distinct()

@@ -233,7 +233,7 @@ final class StepDrafter {
      * A timeout that is shorter than a success came from a deadline further up, unless it repeats exactly and that success is an outlier.
      * The span of a process's first call also covers the start of its HTTP client.
      */
-    private static boolean hasOwnTimeout(CallProfile call) {
+    static boolean hasOwnTimeout(CallProfile call) {
         LongSummaryStatistics timeouts = call.timeoutTimesUs;
         return timeouts.getMax() > Math.max(0, call.successTimesUs.getMax())
                 || (timeouts.getCount() > 1

@@ -166,7 +166,7 @@ final class TraceProfiler {
                     .map(consumer -> new HandlerShape.Call(consumer, List.of(), true, 0, false, null))
                     .toList();
             calls.forEach(call -> getProfile(call.callee()).isCalled = true);
-            addShape(profile, new HandlerShape(SpanOutcome.OK, calls), request);
+            addShape(profile, new HandlerShape(SpanOutcome.OK, calls, false), request);
         } else if (attempt.callees().isEmpty()
                 && span.hasEnd()
                 && !HandlerAnalysis.getOutcome(span).isFailure()) {
@@ -227,7 +227,7 @@ final class TraceProfiler {
         Map<String, List<String>> replicaZones = new TreeMap<>();
         instancesByService.forEach(
                 (service, instances) -> replicaZones.put(service, listConcurrentZones(instances.values())));
-        return new TraceProfile(endpoints, replicaZones, names.listSidecarServices(), traceCount, spanCount, omissions);
+        return new TraceProfile(endpoints, replicaZones, names.listSidecars(), traceCount, spanCount, omissions);
     }
 
     /** An instance that replaces another, as in a rollout, is no further replica. */

@@ -147,6 +147,11 @@ record TraceSpan(
                 "service.peer.name", "peer.service", "server.address", "net.peer.name", "peer.hostname", "client.name");
     }
 
+    /** Returns the queue or topic of a message, or the empty string. */
+    String findDestination() {
+        return findTag("messaging.destination.name", "messaging.destination", "messaging.source.name", "kafka.topic");
+    }
+
     boolean isMessaging() {
         return kind == Kind.PRODUCER || kind == Kind.CONSUMER;
     }

@@ -14,7 +14,12 @@ import org.ldfi.importer.RequestLine.Protocol;
  * @param errorStatuses the HTTP statuses from 500 and the gRPC statuses with which the callee has failed
  */
 record TracedCall(
-        String caller, EndpointId callee, List<RequestLine> lines, Set<String> hosts, Set<String> errorStatuses) {
+        String caller,
+        EndpointId callee,
+        List<RequestLine> lines,
+        Set<String> hosts,
+        Set<String> ports,
+        Set<String> errorStatuses) {
     /** Returns {@code UNKNOWN} unless all lines that show a protocol have the same. */
     Protocol getProtocol() {
         List<Protocol> protocols = lines.stream()

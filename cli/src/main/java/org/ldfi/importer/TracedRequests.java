@@ -15,11 +15,13 @@ final class TracedRequests {
 
     private final Set<String> encodedLines = new HashSet<>();
     private final TreeSet<String> hosts = new TreeSet<>();
+    private final TreeSet<String> ports = new TreeSet<>();
     private final TreeSet<String> errorStatuses = new TreeSet<>();
     /** Stands for all lines once there are too many. */
     private @Nullable String commonPrefix;
 
-    void addAttempt(CallTree.Attempt attempt) {
+    /** {@code isError} is whether the attempt has the result {@code error} in a mesh. */
+    void addAttempt(CallTree.Attempt attempt, boolean isError) {
         String line = attempt.getSpan().findTag(SpanSummaries.LINE);
         if (!attempt.getSpan().tags().containsKey(SpanSummaries.REQUEST)
                 && !attempt.callees().isEmpty()) {
@@ -31,7 +33,10 @@ final class TracedRequests {
             commonPrefix = StringUtils.getCommonPrefix(encodedLines.toArray(String[]::new));
         }
         addValue(hosts, attempt.getSpan().findTag(SpanSummaries.PEER));
-        addValue(errorStatuses, attempt.getSpan().findTag(SpanSummaries.ERROR_STATUS));
+        addValue(ports, attempt.getSpan().findTag(SpanSummaries.PORT));
+        if (isError) {
+            addValue(errorStatuses, attempt.getSpan().findTag(SpanSummaries.ERROR_STATUS));
+        }
     }
 
     private static void addValue(NavigableSet<String> values, String value) {
@@ -44,6 +49,6 @@ final class TracedRequests {
         List<RequestLine> lines = commonPrefix != null || encodedLines.isEmpty()
                 ? List.of(RequestLine.decodeLine(Objects.toString(commonPrefix, "")))
                 : encodedLines.stream().sorted().map(RequestLine::decodeLine).toList();
-        return new TracedCall(caller, callee, lines, hosts, errorStatuses);
+        return new TracedCall(caller, callee, lines, hosts, ports, errorStatuses);
     }
 }

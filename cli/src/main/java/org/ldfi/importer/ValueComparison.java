@@ -3,7 +3,6 @@ package org.ldfi.importer;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -62,23 +61,37 @@ final class ValueComparison {
         }
     }
 
-    /** {@code hasUntracedRetries} is true if the mesh combines configured retries with traced ones that these traces lack. */
-    void compareCall(Subject step, boolean hasUntracedRetries, LongSummaryStatistics successTimesUs) {
+    /**
+     * Where the mesh combines configured values with traced ones that these traces lack, its omissions show whether the former have changed.
+     *
+     * @param hasUntracedRetries whether it does so with retries
+     * @param hasCombinedTimeout whether it combines a traced timeout, which these traces may have or lack
+     */
+    void compareCall(
+            Subject step, boolean hasUntracedRetries, boolean hasCombinedTimeout, EndpointProfile.CallProfile traced) {
+        long timeoutMs = step.values().path("timeout_ms").asLong(Action.Call.DEFAULT_TIMEOUT_MS);
+        boolean hasUntracedTimeout = hasCombinedTimeout && !StepDrafter.hasOwnTimeout(traced);
         Set<String> skippedKeys = new HashSet<>();
-        if (hasUntracedRetries) {
+        if (hasUntracedRetries || hasUntracedTimeout) {
             skippedKeys.addAll(StepValues.RETRY_KEYS);
             skippedKeys.addAll(List.of("attempts", "deadline_ms"));
         }
+        // A traced timeout may be a little above or below the configured one that causes it.
+        boolean hasSameTimeout =
+                !StepValues.differsAsTimeout(timeoutMs, StepValues.getNumber(step.sources(), "timeout_ms"));
+        if (hasUntracedTimeout
+                || (hasSameTimeout && (hasCombinedTimeout || StepValues.isObserved(step.sources(), "timeout_ms")))) {
+            skippedKeys.addAll(List.of("timeout_ms", "deadline_ms"));
+        }
         compareConfiguredValues(step, skippedKeys);
-        long timeoutMs = step.values().path("timeout_ms").asLong(Action.Call.DEFAULT_TIMEOUT_MS);
         if (isTraced(step, "timeout_ms")
                 && StepValues.differsAsTimeout(timeoutMs, StepValues.getNumber(step.sources(), "timeout_ms"))) {
             addTracedDifference(step, "timeout_ms");
         }
-        long successMs = StepDrafter.computeMeanMs(successTimesUs);
+        long successMs = StepDrafter.computeMeanMs(traced.successTimesUs);
         if (successMs > timeoutMs
                 && StepValues.differsAsTimeout(timeoutMs, successMs)
-                && !StepValues.isConfigured(step.sources(), "timeout_ms")
+                && (hasUntracedTimeout || !StepValues.isConfigured(step.sources(), "timeout_ms"))
                 && isFromTraces(step, "timeout_ms")) {
             differences.add(
                     formatPrefix(step, "timeout_ms") + "the traced successes take " + successMs + " ms on average");

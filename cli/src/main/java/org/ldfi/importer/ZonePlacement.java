@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,7 +12,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.MeshLimits;
@@ -25,15 +23,13 @@ final class ZonePlacement {
                     zones -> Set.copyOf(zones).size())
             .thenComparing(List::toString);
 
-    private static final List<String> ZONE_LABELS =
-            List.of("topology.kubernetes.io/zone", "failure-domain.beta.kubernetes.io/zone");
-    private static final String REQUIRED = "requiredDuringSchedulingIgnoredDuringExecution";
     private static final String PREFERRED = "preferredDuringSchedulingIgnoredDuringExecution";
 
-    /** @param selectedZones empty for all zones */
+    /** @param selectedZones absent for all zones */
     private record Constraints(Optional<Set<String>> selectedZones, Optional<Integer> maxSkew) {}
 
     private final Set<String> clusterZones = new TreeSet<>();
+    private final List<Map<String, String>> nodes;
     private final List<Workload> workloads;
     private final Collection<String> omissions;
 
@@ -45,11 +41,11 @@ final class ZonePlacement {
             Collection<String> omissions) {
         this.workloads = workloads;
         this.omissions = omissions;
-        resources.stream()
+        nodes = resources.stream()
                 .filter(resource -> resource.hasKind("Node"))
-                .flatMap(node ->
-                        ZONE_LABELS.stream().flatMap(label -> node.findText("metadata", "labels", label).stream()))
-                .forEach(zone -> clusterZones.add(MeshNames.formatName(zone)));
+                .map(node -> node.readLabels("metadata", "labels"))
+                .toList();
+        nodes.stream().flatMap(NodeSelection::listZones).forEach(clusterZones::add);
         clusterZones.addAll(collectZones(services));
     }
 
@@ -112,9 +108,10 @@ final class ZonePlacement {
 
     private List<String> placeReplicas(Constraints constraints, int replicaCount, ConfigNode origin) {
         List<String> zones = List.copyOf(constraints.selectedZones().orElse(clusterZones));
-        if (constraints.maxSkew().isPresent() && zones.isEmpty()) {
-            omissions.add(origin.formatLocation()
-                    + ": the workload is spread over zones, but no trace or Node resource names one");
+        if ((constraints.maxSkew().isPresent() || constraints.selectedZones().isPresent()) && zones.isEmpty()) {
+            omissions.add(
+                    origin.formatLocation()
+                            + ": the workload is spread over zones or bound to nodes, but no trace or Node resource names a zone that it may run in");
         }
         if (zones.isEmpty()
                 || (constraints.maxSkew().isEmpty()
@@ -137,56 +134,16 @@ final class ZonePlacement {
 
     /** Returns the constraints of {@code workload} that hold for the pods of {@code group} together. A preference guarantees nothing. */
     private Constraints readConstraints(Workload workload, Set<Workload> group) {
-        Constraints constraints = new Constraints(findSelectedZones(workload), findMaxSkew(workload, group));
+        Constraints constraints = new Constraints(
+                new NodeSelection(workload).findZones(nodes, clusterZones), findMaxSkew(workload, group));
         workload.findPodNode("affinity")
                 .ifPresent(affinity -> Stream.of("nodeAffinity", "podAffinity", "podAntiAffinity")
                         .flatMap(key -> affinity.findNode(key).stream())
                         .forEach(rules -> rules.ignoreKeys(PREFERRED)));
-        for (String key : List.of("affinity", "nodeSelector", "topologySpreadConstraints")) {
+        for (String key : List.of("affinity", "topologySpreadConstraints")) {
             workload.findPodNode(key).ifPresent(node -> node.reportUnreadKeys(key, omissions));
         }
         return constraints;
-    }
-
-    /** A node must satisfy the {@code nodeSelector}, and all expressions of one term. */
-    private Optional<Set<String>> findSelectedZones(Workload workload) {
-        Optional<Set<String>> selectorZones = workload.findPodNode("nodeSelector").stream()
-                .flatMap(selector -> ZONE_LABELS.stream().flatMap(label -> selector.findText(label).stream()))
-                .findFirst()
-                .map(zone -> Set.of(MeshNames.formatName(zone)));
-        List<Optional<Set<String>>> termZones = workload.findPodNode("affinity").stream()
-                .flatMap(affinity -> affinity.listItems("nodeAffinity", REQUIRED, "nodeSelectorTerms").stream())
-                .map(this::findTermZones)
-                .toList();
-        if (selectorZones.isPresent() || termZones.isEmpty() || termZones.contains(Optional.<Set<String>>empty())) {
-            return selectorZones;
-        }
-        return Optional.of(termZones.stream()
-                .flatMap(zones -> zones.orElseThrow().stream())
-                .collect(Collectors.toCollection(TreeSet::new)));
-    }
-
-    private Optional<Set<String>> findTermZones(ConfigNode term) {
-        List<Set<String>> allowedZones = new ArrayList<>();
-        Set<String> excludedZones = new HashSet<>();
-        for (ConfigNode expression : term.listItems("matchExpressions")) {
-            Set<String> zones = expression.listTexts("values").stream()
-                    .map(MeshNames::formatName)
-                    .collect(Collectors.toSet());
-            String operator = hasZoneLabel(expression, "key") ? expression.getText("operator") : "";
-            switch (operator) {
-                case "In" -> allowedZones.add(zones);
-                case "NotIn" -> excludedZones.addAll(zones);
-                default -> expression.markUnread();
-            }
-        }
-        if (allowedZones.isEmpty() && excludedZones.isEmpty()) {
-            return Optional.empty();
-        }
-        Set<String> zones = new TreeSet<>(allowedZones.isEmpty() ? clusterZones : allowedZones.get(0));
-        allowedZones.forEach(zones::retainAll);
-        zones.removeAll(excludedZones);
-        return Optional.of(zones);
     }
 
     private Optional<Integer> findMaxSkew(Workload workload, Set<Workload> group) {
@@ -210,7 +167,7 @@ final class ZonePlacement {
             }
         }
         for (ConfigNode term : workload.findPodNode("affinity")
-                .map(affinity -> affinity.listItems("podAntiAffinity", REQUIRED))
+                .map(affinity -> affinity.listItems("podAntiAffinity", NodeSelection.REQUIRED))
                 .orElse(List.of())) {
             List<String> namespaces = term.listTexts("namespaces");
             if (coversGroup(term, workload, group)
@@ -240,22 +197,10 @@ final class ZonePlacement {
     /** Returns whether a constraint of {@code owner} selects the pods of {@code workload}. Without a selector, it selects none. */
     private static boolean isSelected(Workload workload, ConfigNode constraint, Workload owner) {
         ConfigNode selector = constraint.findNode("labelSelector").orElse(null);
-        if (selector == null || !workload.hasLabels(selector.readLabels("matchLabels"))) {
+        if (selector == null
+                || !workload.hasLabels(selector.readLabels("matchLabels"))
+                || !NodeSelection.matchesExpressions(workload.podLabels(), selector.listItems("matchExpressions"))) {
             return false;
-        }
-        for (ConfigNode expression : selector.listItems("matchExpressions")) {
-            String value = workload.podLabels().get(expression.getText("key"));
-            boolean isListed = expression.listTexts("values").stream().anyMatch(text -> text.equals(value));
-            boolean isMatch = switch (expression.getText("operator")) {
-                case "In" -> isListed;
-                case "NotIn" -> !isListed;
-                case "Exists" -> value != null;
-                case "DoesNotExist" -> value == null;
-                default -> false;
-            };
-            if (!isMatch) {
-                return false;
-            }
         }
         return constraint.listTexts("matchLabelKeys").stream()
                 .allMatch(key -> key.endsWith("-hash")
@@ -267,6 +212,6 @@ final class ZonePlacement {
     }
 
     private static boolean hasZoneLabel(ConfigNode node, String key) {
-        return ZONE_LABELS.contains(node.getText(key));
+        return NodeSelection.ZONE_LABELS.contains(node.getText(key));
     }
 }

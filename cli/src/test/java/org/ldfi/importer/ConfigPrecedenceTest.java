@@ -24,7 +24,7 @@ class ConfigPrecedenceTest {
               {route_config: {virtual_hosts: [{domains: [bank], routes: [%s]}]}}}]}]}]}}""";
     private static final String SPRING = "spring.application.name: shop\n";
     private static final String NODES = """
-            {kind: List, items: [{kind: Node, metadata: {labels: {topology.kubernetes.io/zone: a}}}, {kind: Node, metadata: {labels: {topology.kubernetes.io/zone: b}}}]}""";
+            {kind: List, items: [{kind: Node, metadata: {labels: {topology.kubernetes.io/zone: a}}}, {kind: Node, metadata: {labels: {topology.kubernetes.io/zone: b, pool: pci}}}]}""";
 
     @TempDir
     Path directory;
@@ -62,6 +62,7 @@ class ConfigPrecedenceTest {
             {match: {path_separated_prefix: /pa}, route: {cluster: bank, timeout: 1s}}       | timeout_ms: 15000  # configured; no traced call takes
             {match: {prefix: /, headers: [{name: a}]}, route: {cluster: bank, timeout: 1s}}  | timeout_ms: 1000  # assumed from
             {route: {cluster: bank, timeout: 0s, max_stream_duration: {max_stream_duration: 2s}}} | timeout_ms: 2000  # configured
+            {match: {prefix: /pay}, route: {cluster: writes, timeout: 1s}}                   | timeout_ms: 1000  # configured
             {route: {cluster: bank, idle_timeout: 1s, retry_policy: {future_key: 1}}}        | 'route.idle_timeout' is not imported; 'route.retry_policy.future_key' is not
             """)
     void anEnvoyRouteIsSelectedByItsMatchAndItsUnreadKeysAreListed(String route, String expectedParts) {
@@ -77,6 +78,7 @@ class ConfigPrecedenceTest {
             503                | 503 | retry_on: []; retry no failure
             500,gateway-error  | 503 | retry_on: [error, unavailable]
             internal           | 500 | retry_on: []
+            500                | 504 | retry_on: []
             """)
     void anErrorIsRetriedOnlyIfEachOfItsStatusesIs(String conditions, int tracedStatus, String expectedParts) {
         new ImportSources(directory)
@@ -187,6 +189,7 @@ class ConfigPrecedenceTest {
                         "bank.yaml",
                         formatDeployment("name: bank-v1", "app: bank, version: v1", "replicas: 1", ""),
                         formatDeployment("name: bank-v2", "app: bank, version: v2", "replicas: 2", ""),
+                        "{kind: Service, metadata: {name: bank}, spec: {selector: {app: bank}}}",
                         "{kind: Service, metadata: {name: bank-old}, spec: {selector: {app: bank, version: v1}}}",
                         RULE.formatted(
                                 "subsets: [{name: v1, labels: {version: v1}}, {name: v2, labels: {version: v2}, trafficPolicy: {connectionPool: {http: {http2MaxRequests: 4}}}}]"),
@@ -268,6 +271,9 @@ class ConfigPrecedenceTest {
             affinity: {podAntiAffinity: {REQUIRED: [{ZONE, namespaces: [test], labelSelector: {matchLabels: {app: bank}}}]}}          | !zones:
             topologySpreadConstraints: [{ZONE, labelSelector: {matchExpressions: [{key: app, operator: In, values: [bank]}]}}]        | zones: [a, b]
             topologySpreadConstraints: [{ZONE, labelSelector: {matchExpressions: [{key: app, operator: Exists}]}}]                    | !zones:
+            nodeSelector: {pool: pci}, topologySpreadConstraints: [{ZONE, labelSelector: {matchLabels: {app: bank}}}]                 | zones: [b, b]
+            nodeSelector: {pool: gpu}, topologySpreadConstraints: [{ZONE, labelSelector: {matchLabels: {app: bank}}}]                 | !zones:
+            nodeSelector: {kubernetes.io/os: linux}, topologySpreadConstraints: [{ZONE, labelSelector: {matchLabels: {app: bank}}}]   | zones: [a, b]
             topologySpreadConstraints: [{ZONE}]                                                                                       | !zones:
             """)
     void aConstraintSpreadsOnlyThePodsThatItSelects(String constraints, String expectedParts) {
@@ -282,6 +288,50 @@ class ConfigPrecedenceTest {
                         formatDeployment("name: bank", "app: bank", "replicas: 2", podSpec),
                         formatDeployment("name: shop", "app: shop", "", ""))
                 .assertMesh(expectedParts);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            bank-pods      | clusterIP: None                                               | failover: false
+            bank-pods      | ports: [{name: tcp-api, port: 80}, {name: http, port: 90}]    | !retry_on
+            bank-pods:90   | ports: [{name: tcp-api, port: 80}, {name: http, port: 90}]    | attempts: 3  # configured; failover: true
+            bank-pods:70   | ports: [{name: tcp-api, port: 80}, {name: http, port: 90}]    | attempts: 1  # assumed from
+            bank           | clusterIP: None                                               | failover: true
+            """)
+    void theServiceAndPortThatACallNamesDecideItsRetries(String host, String spec, String expectedParts) {
+        new ImportSources(directory)
+                .addTraces(createRequest(
+                        200, createCall("bank", "POST /pay", 2, 200).withTags("url.full=http://" + host + "/pay")))
+                .addConfig(
+                        "bank.yaml",
+                        formatDeployment("name: bank", "app: bank", "replicas: 2", ""),
+                        RULE.formatted(""),
+                        "{kind: Service, metadata: {name: bank}, spec: {selector: {app: bank}}}",
+                        "{kind: Service, metadata: {name: bank-pods}, spec: {selector: {app: bank}, " + spec + "}}")
+                .assertMesh(expectedParts);
+    }
+
+    @Test
+    void theOnlyServiceOfAWorkloadSelectsItsReplicasUnderAnyName() {
+        createSources()
+                .addConfig(
+                        "bank.yaml",
+                        formatDeployment("name: bank-v1", "app: bank, version: v1", "replicas: 1", ""),
+                        formatDeployment("name: bank-v2", "app: bank, version: v2", "replicas: 2", ""),
+                        "{kind: Service, metadata: {name: release-bank}, spec: {selector: {app: bank, version: v1}}}")
+                .assertMesh("replicas: 1  # configured");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"name: bank", "name: bank, namespace: prod"})
+    void anAutoscalerBelongsToTheWorkloadOfItsOwnEnvironment(String metadata) {
+        createSources()
+                .addConfig(
+                        "base/bank.yaml",
+                        formatDeployment("name: bank", "app: bank", "", ""),
+                        "{kind: HorizontalPodAutoscaler, spec: {scaleTargetRef: {name: bank}, minReplicas: 2}}")
+                .addConfig("prod/bank.yaml", formatDeployment(metadata, "app: bank", "replicas: 1", ""))
+                .assertMesh("replicas: 1  # assumed from");
     }
 
     @Test
@@ -308,6 +358,17 @@ class ConfigPrecedenceTest {
         createSources()
                 .addConfig("envoy.yaml", ENVOY.formatted(route).replace("name: bank", "name: bank, type: " + type))
                 .assertMesh("failover: " + expectedFailover);
+    }
+
+    @Test
+    void aGrpcCallerWithItsOwnConfigGetsNoneOfAThirdService() {
+        new ImportSources(directory)
+                .addTraces(createGrpcPurchase(), createRequest(200, createCall("cart", "GET /items", 2, 200)))
+                .addConfig("shop/grpc.json", "{methodConfig: []}")
+                .addConfig(
+                        "cart/grpc.json",
+                        "{methodConfig: [{name: [{service: bank.Payments}], retryPolicy: {maxAttempts: 2, retryableStatusCodes: [14]}}]}")
+                .assertMesh("!attempts: 2");
     }
 
     @Test
@@ -367,6 +428,8 @@ class ConfigPrecedenceTest {
             application.yml               | ---\\nBANK.waitDuration: 10                                      | attempts: 4  # configured; backoff_ms: 10
             application.yml               | ---\\nspring.profiles: dev\\nBANK.maxAttempts: 9                 | attempts: 4  # configured; Spring profile
             application.yml               | spring.profiles.active: dev\\n---\\nspring.profiles: dev\\nBANK.maxAttempts: 2 | attempts: 2  # assumed from
+            application.yml               | spring.profiles.active: a,b\\n---\\nspring.profiles: b\\nBANK.maxAttempts: 2\\n---\\nspring.profiles: '!c'\\nBANK.maxAttempts: 9 | attempts: 2  # assumed from
+            application.yml               | spring.profiles.active: a\\n---\\nspring.profiles: '!a'\\nBANK.maxAttempts: 2 | attempts: 4  # configured
             application.properties        | BANK.max-attempts=2                                              | attempts: 2  # configured
             application.properties        | BANK.max-attempts=2\\n#---\\nspring.config.activate.on-profile=dev\\nBANK.max-attempts=9 | attempts: 2  # configured
             config/application.yml        | BANK.maxAttempts: 5                                              | attempts: 5  # configured

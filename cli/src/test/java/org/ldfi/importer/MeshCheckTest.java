@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MeshCheckTest {
     private static final TestSpan PAYMENT = createCall(
@@ -116,6 +117,10 @@ class MeshCheckTest {
                 .singleElement()
                 .asString()
                 .contains("if tier is free");
+        assertThat(checkTraces(mesh, createPurchase()))
+                .singleElement()
+                .asString()
+                .contains("without the attribute tier");
     }
 
     @Test
@@ -135,6 +140,70 @@ class MeshCheckTest {
                 .singleElement()
                 .asString()
                 .contains("attempts: 3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{kind: DestinationRule, spec: {host: bank}}",
+                "{spring.application.name: shop, resilience4j: {retry.instances.bank: {}, circuitbreaker.instances.bank: {}}}"
+            })
+    void aCallerThatHasStoppedRetryingIsADifferenceBesideConfiguredRetries(String config) {
+        String mesh = new ImportSources(directory)
+                .addTraces(
+                        createPurchase(), createRequest(200, FAILED_PAYMENT, createCall("bank", "POST /pay", 14, 200)))
+                .addConfig("config.yaml", config)
+                .importMesh()
+                .text();
+
+        assertThat(new ImportSources(directory)
+                        .addTraces(createPurchase(), createRequest(500, FAILED_PAYMENT))
+                        .addConfig("config.yaml", config)
+                        .listDifferences(mesh))
+                .anyMatch(text -> text.contains("the mesh retries bank.post-pay after error"));
+    }
+
+    @Test
+    void tracesWithoutTheTimeoutOfTheCallerShowOnlyAChangeOfItsSidecar() {
+        String route = "{kind: VirtualService, spec: {hosts: [bank], http: [{timeout: %s}]}}";
+        TestSpan call = createCall("bank", "POST /pay", 2, 200)
+                .withEnd(102)
+                .withTags("error.type=timeout http.response.status_code");
+        String mesh = new ImportSources(directory)
+                .addTraces(createPurchase(), createRequest(500, call))
+                .addConfig("istio.yaml", route.formatted("5s"))
+                .importMesh()
+                .text();
+        ImportSources sources = new ImportSources(directory).addTraces(createPurchase());
+
+        assertThat(sources.addConfig("istio.yaml", route.formatted("5s")).listDifferences(mesh))
+                .isEmpty();
+        assertThat(sources.addConfig("istio.yaml", route.formatted("50ms")).listDifferences(mesh))
+                .singleElement()
+                .asString()
+                .contains("timeout_ms: 50}");
+    }
+
+    @Test
+    void aRetryThatNoLongerSavesItsHandlerIsADifference() {
+        TestSpan retry = createCall("bank", "POST /pay", 14, 200);
+        TestSpan savedTrace = createRequest(200, FAILED_PAYMENT, retry);
+        TestSpan failedTrace = createRequest(500, FAILED_PAYMENT, retry);
+        String mesh = importTraces(createPurchase(), savedTrace);
+
+        assertThat(checkTraces(mesh, createPurchase(), savedTrace, failedTrace)).isEmpty();
+        assertThat(checkTraces(mesh, createPurchase(), failedTrace))
+                .singleElement()
+                .asString()
+                .contains("after a retry of bank.post-pay");
+    }
+
+    @Test
+    void aRenamedEntryGetsTheAdviceToImportAgain() {
+        assertThat(checkTraces(importTraces(createPurchase()).replace("get-buy", "http-get-buy"), createPurchase()))
+                .singleElement()
+                .asString()
+                .contains("import the mesh again");
     }
 
     @Test

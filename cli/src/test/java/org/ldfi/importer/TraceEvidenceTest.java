@@ -276,6 +276,35 @@ class TraceEvidenceTest {
     }
 
     @Test
+    void aGatewayGetsNoDefaultsOfASidecar() {
+        String tags = "node_id=router~192.0.2.1~pod-1.prod~prod.svc.cluster.local";
+
+        createSources()
+                .addTraces(
+                        createRequest(200, createClient(2, 12, BANK_URL + tags)).withTags(tags))
+                .addConfig("istio.yaml", "{kind: DestinationRule, spec: {host: bank}}")
+                .assertMesh("!retry_on");
+    }
+
+    @Test
+    void aDestinationInTheNameOfAClientSpanIsNotCopied() {
+        createSources()
+                .addTraces(
+                        createPurchase(),
+                        createRequest(
+                                200,
+                                new TestSpan(
+                                        "shop",
+                                        "CLIENT",
+                                        "receive inbox.erin",
+                                        2,
+                                        8,
+                                        Map.of("messaging.destination.name", "inbox.erin"),
+                                        List.of())))
+                .assertMesh(".message; !erin");
+    }
+
+    @Test
     void oneAppInTwoNamespacesStaysTwoServices() {
         TestSpan call = createClient(
                 2, 12, BANK_URL, createHandler("api.b", "POST /pay", 3, 11, 200).withTags("istio.namespace=b"));
