@@ -19,12 +19,12 @@ The figures are simulated seconds of `RoundBenchmark`, one run each. Each row in
 | Before the next row | 3 shelves, too few for packs | 3,708 | |
 | Runs without a pack get a predicted time, and the gathered size is also enumerated | | 110 | 7,308 |
 
-Three further rules were not measured apart. A run whose slowness nothing predicted is late at three times the longest time so far in its round. Slow runs get at most 96% of the workers. An early audit
-that would take the workers of the confirmations waits, which moved a finding from 146 s to under 120 s on 128 workers.
+Three further rules were not measured apart. A run whose slowness nothing predicted is late at three times the longest time so far in its round. Slow runs get at most 96% of the workers. The audit
+waits until only slow runs are left, which moved a finding from 146 s to under 120 s on 128 workers.
 
 ## What it costs
 
-The audit then samples only what is known before the slow runs end, as an early audit always did. It tests no set with the long timeout; the packs do, and are compared with the lineage like any run.
+The audit then samples only what is known before the slow runs end. That gave a [false pass](bugs/audit-beside-slow-runs-misses-a-false-promise.md), so it is repeated if they reveal a rule or add a copied state.
 Limiting the audit to quick sets in every campaign was rejected on paper: with timeouts of a minute, it would audit only crashes.
 
 ## Confirmations
@@ -40,6 +40,6 @@ Until that listing ends, confirmations now get only the free workers.
 
 ## What stands in the way
 
-- A mesh with fewer passing sets than `--audit` audits its slow sets after the slow runs, and takes two timeouts.
+- A mesh with a fallback behind the long timeout, or with fewer passing sets than `--audit`, audits its slow sets after the slow runs, and takes two timeouts.
 - A handler with 12 parallel calls without a timeout takes three timeouts at two faults, because each result shows the next hypothesis.
 - A finding whose smallest set has such a timeout needs it once more for its confirmation.

@@ -63,6 +63,27 @@ class SlowRunsTest {
                 .hasSizeGreaterThanOrEqualTo(100);
     }
 
+    /** Only the slow run shows the fallback, below which the handler of "cache" is copied and not observed. */
+    @ParameterizedTest
+    @CsvSource({"3600000, AUTO", "120000, OFF", "60000, OFF"})
+    void auditIsRepeatedIfASlowRunRevealsAFallback(long timeoutMs, SearchOptions.Packing packing) {
+        String cacheCall = "call: cache.get, timeout_ms: 100, map: {timeout: ok, unavailable: ok}";
+        Mesh mesh = createMesh(
+                12,
+                "{call: caller%d.get, timeout_ms: 200, map: {timeout: ok, unavailable: ok}}",
+                "{%s}, {call: store.get, timeout_ms: %d, fallback_on: [timeout], fallback: {name: backup, %1$s}}"
+                        .formatted(cacheCall, timeoutMs));
+        Search search = createSearch(mesh, packing, 2);
+
+        new ClockedCampaign(search, new Emulator(mesh)::run, 0).runToEnd(1, nowMs -> false, execution -> {});
+
+        assertThat(search.getStatus()).isEqualTo(Search.Status.COMPLETE);
+        assertThat(search.streamExperiments(0)
+                        .filter(run -> run.purpose() == Purpose.AUDIT)
+                        .flatMap(run -> run.experiment().faults().getIds().stream()))
+                .anyMatch(fault -> fault.contains("backup@1/"));
+    }
+
     /** The second run of a confirmation ends last, and no job ends while a run is open. */
     @Test
     void confirmationsContinueWhileTheSolverIsBusy() {
@@ -120,6 +141,7 @@ class SlowRunsTest {
                 services:
                   front: {endpoints: {get: {steps: [{call: badge.get, timeout_ms: 50}, %s]}}}
                   badge: {replicas: 1, endpoints: {get: {}}}
+                  cache: {replicas: 2, endpoints: {get: {steps: [{call: store.get, timeout_ms: 20, map: {timeout: ok}}]}}}
                   store: {replicas: 4, endpoints: {get: {}}}
                 %s""".formatted(calls, callers), "mesh");
     }

@@ -43,6 +43,9 @@ final class Audits {
     /** The sizes whose early audit found too few sets that derive success. They are audited again beside slow runs, and once they are determined. */
     private final BitSet shortSizes = new BitSet();
 
+    /** By size, the digests of the provisional audits that found enough sets. They are checked once the size is determined. */
+    private final Map<Integer, Long> provisionalDigests = new HashMap<>();
+
     /** The audits up to this size have been opened. */
     private int openedSize;
 
@@ -61,27 +64,31 @@ final class Audits {
     /** Opens the audits up to {@code size} that have not been opened. */
     void openAudits(int size, int determinedSize) {
         while (openedSize < size) {
-            openedSize++;
-            openAudit(openedSize, determinedSize);
+            openAudit(++openedSize, determinedSize, false);
         }
     }
 
-    /** Repeats the audits that an earlier lineage left short. */
-    void repeatShortAudits(int determinedSize) {
-        Arrays.stream(shortSizes.stream().toArray()).forEach(size -> openAudit(size, determinedSize));
+    /** Opens the same beside slow runs, after which they might take as long again. It also repeats those that an earlier lineage left short. */
+    void openProvisionalAudits(int size, int determinedSize) {
+        Arrays.stream(shortSizes.stream().toArray()).forEach(shortSize -> openAudit(shortSize, determinedSize, true));
+        while (openedSize < size) {
+            openAudit(++openedSize, determinedSize, true);
+        }
     }
 
     void repeatShortAudit(int size, int determinedSize) {
-        if (shortSizes.get(size) && size <= determinedSize) {
-            openAudit(size, determinedSize);
+        if ((shortSizes.get(size) || provisionalDigests.containsKey(size)) && size <= determinedSize) {
+            openAudit(size, determinedSize, false);
         }
     }
 
     void finishAudit(Question.Audit audit, JobBatch batch, int determinedSize) {
         if (audit.isEarly() && batch.getCandidateCount() < batch.getTemplate().getSampleCount()) {
             shortSizes.set(audit.size());
-            repeatShortAudit(audit.size(), determinedSize);
+        } else if (audit.isProvisional() && !shortSizes.get(audit.size())) {
+            provisionalDigests.put(audit.size(), batch.getAuditDigest());
         }
+        repeatShortAudit(audit.size(), determinedSize);
     }
 
     /** Requests the runs of an {@code answer} to the audit of {@code size}, as the window has room for them. */
@@ -135,11 +142,16 @@ final class Audits {
         openCountsBySize.merge(size, difference, (count, added) -> count + added == 0 ? null : count + added);
     }
 
-    private void openAudit(int size, int determinedSize) {
+    private void openAudit(int size, int determinedSize, boolean awaitsSlowRuns) {
         boolean isEarly = size > determinedSize;
         AuditExtension extension = size == options.maxFaults() ? context.chooseAuditExtension() : AuditExtension.NONE;
         // A list of every set is complete only once none of them reaches a hypothesis.
         shortSizes.set(size, isEarly && !extension.equals(AuditExtension.NONE));
-        questions.askQuestion(new Question.Audit(size, isEarly, isEarly ? AuditExtension.NONE : extension));
+        questions.askQuestion(new Question.Audit(
+                size,
+                isEarly,
+                isEarly ? AuditExtension.NONE : extension,
+                isEarly && awaitsSlowRuns,
+                provisionalDigests.remove(size)));
     }
 }

@@ -459,13 +459,13 @@ public final class GuardedStrategy implements Strategy {
                 return;
             }
             runs.awaitFirstResult(slowRuns.getBackgroundRuns());
-            // An audit that follows slow runs would take as long again.
-            audits.repeatShortAudits(determinedSize);
         }
-        boolean displacesConfirmations = slowRuns.countRuns() > 0
-                && !awaitsSlowRuns
-                && context.countOpenRuns() + options.auditCount() >= context.getWorkerShare();
-        if (planner.isNearEnd(gatheredSize, witnesses.getRequiredCount()) && !displacesConfirmations) {
+        boolean isNearEnd = planner.isNearEnd(gatheredSize, witnesses.getRequiredCount());
+        if (isNearEnd && awaitsSlowRuns) {
+            audits.openProvisionalAudits(gatheredSize, determinedSize);
+        } else if (isNearEnd
+                && slowRuns.getPredictedCount() == 0
+                && (planner.shouldPack() || gatheredSize == enumeratedSize + 1)) {
             // The audit runs on the workers that the last rounds leave idle, and not in a round of its own.
             audits.openAudits(gatheredSize, determinedSize);
         }

@@ -50,6 +50,7 @@ final class JobBatch {
     private final DeferredFamilies deferredFamilies = new DeferredFamilies();
     private int candidateCount;
     private long workCount;
+    private long auditDigest;
     private double exhaustiveWork;
     private JobTree tree;
 
@@ -112,6 +113,10 @@ final class JobBatch {
 
     double getExhaustiveWork() {
         return exhaustiveWork;
+    }
+
+    long getAuditDigest() {
+        return auditDigest;
     }
 
     long getWorkCount() {
@@ -181,6 +186,7 @@ final class JobBatch {
         undeterminedSets.addAnswer(answer);
         deferredFamilies.addAnswer(answer);
         answerCount++;
+        auditDigest = answer.getAuditDigest();
         setCount += answer.getFailingSetCount();
         if (answer.hasFailingSets()) {
             context.readSets(answer.getFailingSets(), unreportedSets);

@@ -2,6 +2,7 @@ package org.ldfi.solver.guarded;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.ldfi.lineage.graph.Keys;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.StrategyContext;
@@ -163,6 +164,9 @@ final class JobPlanner {
 
     /** Returns whether {@code answer} shows that the bounds do not suit {@code question}. Later rounds then use another method. */
     boolean rejectsMethod(Question question, JobBatch batch, JobAnswer answer, int nextSize) {
+        if (question instanceof Question.Audit) {
+            return false;
+        }
         supportsFamilies = answer.getSupportsFamilies();
         boolean failsTrial = batch.failsTrial(answer);
         if (question instanceof Question.Enumerate) {
@@ -382,6 +386,7 @@ final class JobPlanner {
         }
         int partCount = countRuleParts();
         if (question instanceof Question.Audit audit) {
+            Optional.ofNullable(audit.auditedDigest()).ifPresent(template::setAuditedDigest);
             // Smaller sizes get a smaller audit, since each is a verdict too.
             template.setKind(JobKind.AUDIT)
                     .setMaxListedCount(audit.extension().maxListedCount())

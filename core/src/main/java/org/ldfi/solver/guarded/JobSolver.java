@@ -34,6 +34,12 @@ final class JobSolver {
 
         try {
             domains.forEach(domain -> domain.graph().checkPromises());
+            if (job.getKind() == JobKind.AUDIT) {
+                answer.message.setAuditDigest(PromiseAudit.computeDigest(domains));
+                if (job.hasAuditedDigest() && job.getAuditedDigest() == answer.message.getAuditDigest()) {
+                    return answer.build();
+                }
+            }
             if (job.hasSubproblem()) {
                 Workspace workspace = workspaces.acquireWorkspace(
                         domains.get(job.getSubproblem().getDomainIndex()));

@@ -8,16 +8,20 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.Keys;
+import org.ldfi.lineage.graph.Lineage;
 import org.ldfi.lineage.graph.Rule;
 import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.State;
@@ -94,6 +98,24 @@ final class PromiseAudit {
             candidates.removeIf(candidate -> candidate.stateKeys.isEmpty());
         }
         return sets;
+    }
+
+    /** Returns a hash of what an audit tests: the rules of {@code domains}, and their states that no run has shown. */
+    static long computeDigest(List<Lineage.Domain> domains) {
+        long digest = 0;
+        Deque<State> states = new ArrayDeque<>();
+        for (Lineage.Domain domain : domains) {
+            for (Rule rule : domain.graph().getRules()) {
+                digest += Keys.combine(domain.index(), rule.key);
+                Optional.ofNullable(rule.initialState).ifPresent(states::push);
+            }
+            while (!states.isEmpty()) {
+                State state = states.pop();
+                digest += state.getObservedKey() == state.key ? 0 : Keys.combine(domain.index(), state.key);
+                states.addAll(state.getSuccessors().values());
+            }
+        }
+        return digest;
     }
 
     /** Returns sets of which each has a state that the earlier ones lack. */

@@ -53,6 +53,13 @@ sealed interface Question {
      *
      * @param isEarly whether some sets of this size may still reach a hypothesis
      * @param extension what replaces the sample of {@code --audit}, if it is larger
+     * @param isProvisional whether it runs beside slow runs, and is repeated if their results reveal a rule or add a copied state
+     * @param auditedDigest that of the provisional audit which this one repeats
      */
-    record Audit(int size, boolean isEarly, AuditExtension extension) implements Question {}
+    record Audit(
+            int size,
+            boolean isEarly,
+            AuditExtension extension,
+            boolean isProvisional,
+            @Nullable Long auditedDigest) implements Question {}
 }
