@@ -47,6 +47,7 @@ A failure that needs several faulted requests takes 65 s to count, in each of up
 - The first control for expired state was the held watch without faults. The simulation then gave false findings for dropped calls, at lifetimes of 2 s and 11 s with a window of 10 s:
   a run with a timeout also outlasts its control. The control now has the failed check's age since its request began.
 - A failure after a restart first needed `repeats` runs of one window each, in each of three experiments. The reproduction with Redis then ran out of its budget on a busy machine.
+- An independent model tester found eight [defects of the first version](bugs/first-recovery-check.md), five of them false findings.
 
 ## Tests that changed
 

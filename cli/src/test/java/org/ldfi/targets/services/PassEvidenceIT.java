@@ -192,6 +192,26 @@ class PassEvidenceIT extends CampaignTestBase {
     }
 
     @Test
+    void aCrashedRedisSavesNothingAtItsRestart() throws Exception {
+        String text = formatRedisFile("required_key --own", ONE_RUN)
+                .replace("--save \"\"", "--save 3600 1 --dir $LDFI_SCRATCH_DIRECTORY");
+
+        assertFailure(judgeFaults(text, "crash:store.0"), Outcome.VIOLATION, "a later request without faults fails");
+    }
+
+    @Test
+    void theStartOfTheSystemLoadsItsFixtureAgainAfterACrash() throws Exception {
+        String start =
+                "start: 'until redis-cli -u redis://$STORE_0_UPSTREAM_ADDRESS set required 1; do sleep 0.05; done'";
+
+        Judgement judgement = judgeFaults(
+                formatRedisFile("required_key", ONE_RUN + start).replace("late_window_ms: 2000", "late_window_ms: 0"),
+                "crash:store.0");
+
+        assertThat(judgement.outcome()).as(judgement.reason()).isEqualTo(Outcome.PASS);
+    }
+
+    @Test
     void withoutACheckALateCommandMeetsTheCrash() throws Exception {
         try (TargetFactory factory = createFactory(formatRedisFile("late_command", ONE_RUN))) {
             assertThat(HttpTargetTestBase.listAttempts(factory.openTarget().run(createExperiment("b"))))

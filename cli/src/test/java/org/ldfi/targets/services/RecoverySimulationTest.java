@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -191,6 +193,131 @@ class RecoverySimulationTest {
         });
 
         assertThat(result.gapMessages()).anyMatch(message -> message.contains("exited with code 1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 8})
+    void aBreakerThatStaysOpenInOneOfSeveralWorkersIsFound(int workerCount) throws TargetException {
+        SystemSpec spec = createSpec(true, 1, WINDOW);
+
+        CampaignResult result = runCampaign(spec, "", system -> new SimulatedFront(system, spec) {
+            private int requestCount;
+            private int failureCount;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                boolean isFirstWorker = requestCount++ % workerCount == 0;
+                if (isFirstWorker && failureCount == 2) {
+                    return ERROR;
+                }
+                boolean hasFailed = system.sendCall("store.0", "/item", context) >= ERROR;
+                failureCount += isFirstWorker && hasFailed ? 1 : 0;
+                return OK;
+            }
+        });
+
+        assertThat(result.failuresByFault()).containsKey(Fault.parse("error:store.get.item@1"));
+    }
+
+    @Test
+    void aFallbackThatLeaksItsConnectionsIsNoRetryBudget() throws TargetException {
+        SystemSpec spec = createSpec(true, 1, WINDOW);
+
+        CampaignResult result = runCampaign(spec, "", system -> new SimulatedFront(system, spec) {
+            private int leakCount;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                if (system.sendCall("store.0", "/item", context) == OK) {
+                    return OK;
+                }
+                return ++leakCount <= 6 ? system.sendCall("backup.0", "/item", context) : ERROR;
+            }
+        });
+
+        assertThat(result.failuresByFault()).containsKey(Fault.parse("crash:store.0"));
+    }
+
+    /** The check counts the queued orders since the reset. */
+    @Test
+    void aCheckThatReliesOnTheResetIsNoFinding() throws TargetException {
+        SystemSpec spec = createSpec(false, 1, WINDOW);
+
+        CampaignResult result = runCampaign(spec, RESET, system -> new SimulatedFront(system, spec) {
+            @Override
+            int handleOrder(String orderId, String context) {
+                return system.sendCall("store.0", "/item", context) != OK && system.storedKeys.add(orderId)
+                        ? RecoveringFront.UNAVAILABLE
+                        : OK;
+            }
+
+            @Override
+            boolean isViolated(String orderId) {
+                return system.storedKeys.size() != (system.checkedStatus == OK ? 0 : 1);
+            }
+        });
+
+        assertPass(result);
+        assertThat(result.limitKinds()).contains("global-check");
+    }
+
+    /** A global check misses the records of earlier orders after the restart. A keyed one fails only if the store then loses new ones. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCheckCountsAfterARestartOnlyIfItReadsItsOwnRun(boolean isKeyed) throws TargetException {
+        SystemSpec spec = createSpec(false, 1, WINDOW);
+
+        CampaignResult result = runCampaign(spec, "", system -> new SimulatedFront(system, spec) {
+            private final Map<String, Integer> startCountsByOrder = new LinkedHashMap<>();
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                startCountsByOrder.put(orderId, system.storeStartCount);
+                system.sendCall("store.0", "/item", context);
+                return OK;
+            }
+
+            @Override
+            boolean isViolated(String orderId) {
+                Integer firstStartCount = startCountsByOrder.values().iterator().next();
+                return isKeyed
+                        ? !firstStartCount.equals(startCountsByOrder.get(orderId))
+                        : firstStartCount != system.storeStartCount;
+            }
+        });
+
+        assertThat(result.failuresByFault().containsKey(Fault.parse("crash:store.0")))
+                .isEqualTo(isKeyed);
+        assertThat(result.flakinessByFault()).isEmpty();
+        assertThat(result.gapMessages()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"45, 600", "1000, 30"})
+    void whatTheWaitForABreakerSpendsIsNoFinding(int quota, int sessionSeconds) throws TargetException {
+        SystemSpec spec = new SystemSpec(
+                1,
+                SystemSpec.Behavior.NO_FALLBACK,
+                false,
+                5,
+                Duration.ofSeconds(40),
+                Duration.ofSeconds(2),
+                Duration.ofSeconds(1),
+                0,
+                false,
+                false);
+
+        assertPass(runCampaign(spec, RESET, system -> new SimulatedFront(system, spec) {
+            private final RecoveringFront breaker = new RecoveringFront(system, spec, Defect.LATCHED_BREAKER);
+            private int requestCount;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                boolean hasSession =
+                        system.time.measureTimeSince(system.resetNanos).toSeconds() < sessionSeconds;
+                return ++requestCount <= quota && hasSession ? breaker.handleOrder(orderId, context) : ERROR;
+            }
+        }));
     }
 
     private static Defect chooseDefect(long seed) {

@@ -48,6 +48,8 @@ final class SimulatedSystem implements ServiceHost, ServiceProcesses, SimulatedP
     int storeStartCount;
 
     long resetNanos;
+    /** The status of the response that the latest check has got. */
+    int checkedStatus;
     /** Whether the start of {@code store.0} fails unless the whole system starts. */
     BooleanSupplier failsToRestartStore = () -> false;
 
@@ -105,6 +107,7 @@ final class SimulatedSystem implements ServiceHost, ServiceProcesses, SimulatedP
     public CheckOutput runCheck(ShellCommand command, Map<String, String> variables, byte[] input, Duration timeout) {
         time.sleep(CHECK_TIME);
         String orderId = variables.get("LDFI_RUN_ID");
+        checkedStatus = Integer.parseInt(variables.get("LDFI_STATUS"));
         boolean isViolated = chargeCountsByOrder.getOrDefault(orderId, 0) > 1 || front.isViolated(orderId);
         return new CheckOutput(isViolated ? 1 : 0, "the order is inconsistent");
     }
@@ -124,6 +127,12 @@ final class SimulatedSystem implements ServiceHost, ServiceProcesses, SimulatedP
             onListening.accept(instance);
         }
     }
+
+    @Override
+    public void killInstances(Collection<Instance> instances) {}
+
+    @Override
+    public void repeatFinishedStart() {}
 
     @Override
     public void stopInstances(Collection<Instance> instances) {

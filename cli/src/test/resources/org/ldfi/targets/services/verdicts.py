@@ -162,6 +162,21 @@ def serve_exit_on_reconnect(request: Request) -> int:
     return 200
 
 
+def serve_required_key(request: Request) -> int:
+    """Fails if Redis is up and lacks the key `required` twice. With --own, the first request sets that key."""
+    host, port = os.environ["STORE_0_ADDRESS"].split(":")
+    with suppress(OSError), socket.create_connection((host, int(port))) as connection:
+        if "--own" in sys.argv and not state.get("has_key"):
+            state["has_key"] = increment_key("required")
+        for _ in range(2):
+            connection.sendall(b"*2\r\n$6\r\nEXISTS\r\n$8\r\nrequired\r\n")
+            if connection.recv(64) != b":0\r\n":
+                return 200
+            time.sleep(1)
+        return 500
+    return 200
+
+
 def serve_dropped_buffer(request: Request) -> int:
     """Gives up on a write that is still refused after some time."""
     def retry_write() -> None:

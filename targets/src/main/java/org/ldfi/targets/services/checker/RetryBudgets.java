@@ -13,20 +13,24 @@ import org.ldfi.targets.services.history.Observation;
 public final class RetryBudgets {
     private RetryBudgets() {}
 
-    /**
-     * Returns whether {@code failedRun} reports an error, and lacks a call that has saved one of the {@code earlierRuns}: one that another replica
-     * of a faulted service has answered, or one that {@code baseline} does not make.
-     */
-    public static boolean hasOmittedRetry(Observation failedRun, List<Observation> earlierRuns, Baseline baseline) {
+    /** Returns whether {@code failedRun} reports an error, and lacks a call that another replica of a faulted service has answered in {@code earlierRuns}. */
+    public static boolean hasOmittedRetry(Observation failedRun, List<Observation> earlierRuns) {
         Set<String> faultedServices =
                 failedRun.faults().faults().stream().map(Fault::getRealService).collect(Collectors.toSet());
+        return streamOmittedCalls(failedRun, earlierRuns).map(Call::getService).anyMatch(faultedServices::contains);
+    }
+
+    /** As {@link #hasOmittedRetry}, for a call that {@code baseline} does not make. */
+    public static boolean hasOmittedFallback(Observation failedRun, List<Observation> earlierRuns, Baseline baseline) {
         Set<String> usualNames = collectAnsweredNames(baseline.runs());
+        return streamOmittedCalls(failedRun, earlierRuns).anyMatch(call -> !usualNames.contains(call.callName()));
+    }
+
+    /** A wrong answer under a status of 2xx is no mere omission. */
+    private static Stream<Call> streamOmittedCalls(Observation failedRun, List<Observation> earlierRuns) {
         Set<String> answeredNames = collectAnsweredNames(List.of(failedRun));
-        return !failedRun.hasSuccessStatus()
-                && streamAnsweredCalls(earlierRuns)
-                        .filter(call -> !answeredNames.contains(call.callName()))
-                        .anyMatch(call ->
-                                faultedServices.contains(call.getService()) || !usualNames.contains(call.callName()));
+        return streamAnsweredCalls(earlierRuns)
+                .filter(call -> !failedRun.hasSuccessStatus() && !answeredNames.contains(call.callName()));
     }
 
     private static Set<String> collectAnsweredNames(List<Observation> runs) {

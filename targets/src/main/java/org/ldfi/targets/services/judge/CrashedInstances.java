@@ -35,15 +35,22 @@ record CrashedInstances(QuiescenceCheck watch, Lease lease) {
                 .toList();
     }
 
-    /** Returns how the start of {@code instances} fails, or null. */
+    /** Returns how the start of {@code instances} fails, or null. With {@code isCrash}, their old processes get no shutdown. */
     @Nullable
-    Failure restartInstances(List<Instance> instances)
+    Failure restartInstances(List<Instance> instances, boolean isCrash)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         try {
-            lease.sandbox().restartAlone(instances);
+            lease.sandbox().restartAlone(instances, isCrash);
+            lease.sandbox().getProcesses().repeatFinishedStart();
         } catch (InputException e) {
             watch.attempt().checkCurrent();
             LOGGER.debug("{}", e.getMessage());
+            lease.sandbox().markUnhealthy();
+            // A start also fails if another process exits meanwhile.
+            String exit = lease.sandbox().reportProcessFailure();
+            if (exit != null && instances.stream().noneMatch(instance -> exit.contains("'" + instance.name() + "'"))) {
+                return Failure.ofExit(exit);
+            }
             return Failure.ofExit(instances.stream().map(Instance::name).collect(Collectors.joining(", "))
                     + " does not start again after its crash");
         }
@@ -58,14 +65,13 @@ record CrashedInstances(QuiescenceCheck watch, Lease lease) {
         new ScenarioExecutor(watch.attempt(), watch.baseline(), lease)
                 .executeScenario(watch.createIsolatedRun(RunMode.PROBING).removeAllFaults());
         for (Instance instance : instances) {
-            if (restartInstances(List.of(instance)) != null) {
+            if (restartInstances(List.of(instance), false) != null) {
                 environment.addFact(new ProfileFact.FailingRestart(instance.name()));
-                environment.gaps.addLimit(
-                        new ScopeLimit(
-                                "failing-restart",
-                                instance.name(),
-                                "the memory that " + instance.name()
-                                        + " loses in a crash, since its 'start' command fails unless the whole system restarts"));
+                environment.gaps.addLimit(new ScopeLimit(
+                        "failing-restart",
+                        instance.name(),
+                        "the memory that " + instance.name()
+                                + " loses in a crash, since a 'start' command fails unless the whole system restarts"));
                 return true;
             }
         }

@@ -345,7 +345,9 @@ final class PhaseRunner {
         if (failure != null
                 && (!lease.sandbox().isHealthy()
                         || !failure.getFailure().isFinal()
-                        || executor.executeSteps(new Step.AwaitRecovery()).failureEvent() != null)) {
+                        // The burst has the control for a failure that changes.
+                        || (executor.executeSteps(new Step.AwaitRecovery()).failureEvent() != null
+                                && !driver.hasChangedFailure()))) {
             environment.notices.add(RecoveryCheck.SEVERAL_REQUESTS_NOTICE);
             accumulator.acceptFailure(phase, failure.run().maskVaryingIds(failedRun));
         }

@@ -147,7 +147,7 @@ final class RecoveryCheck {
         }
         CrashedInstances crashed = new CrashedInstances(watch, lease);
         List<Instance> restarted = watch.mode() == RunMode.UNREPAIRED ? crashed.listInstances(lastRun) : List.of();
-        Failure startFailure = restarted.isEmpty() ? null : crashed.restartInstances(restarted);
+        Failure startFailure = restarted.isEmpty() ? null : crashed.restartInstances(restarted, true);
         if (startFailure != null) {
             return crashed.learnFailingRestart(restarted)
                     ? judgeSeries(true)
@@ -156,6 +156,7 @@ final class RecoveryCheck {
         FailedRun failure = lastRun.failure() == null || isHarmlessIfTransient(series)
                 ? findFailureAfter(series, !restarted.isEmpty())
                 : new FailedRun(lastRun);
+        failure = failure == null ? findLostFallback(series) : failure;
         if (failure == null && lastRun.failure() == null) {
             return acceptSeries(series);
         }
@@ -175,15 +176,17 @@ final class RecoveryCheck {
                 attempt.experiment(),
                 seen.getFailure().reason(),
                 0));
-        FailedRun control = findControlFailure(series, seen.checkTime());
+        FailedRun control = findControlFailure(series, seen);
         if (control != null && seen.isExplainedBy(control)) {
             environment.failures.addFailure(faultFree, control.getFailure(), "no fault was injected");
+            int requestLimit = driver.getRequestCount() * 3 / 4;
             if (watch.mode() != RunMode.BURST
                     || seen.checkTime() != null
-                    || series.results().size() == 1) {
+                    || series.results().size() == 1
+                    || requestLimit >= environment.getProfile().getRequestLimit(faultFree)) {
                 return acceptSeries(series);
             }
-            environment.addFact(new ProfileFact.RequestLimit(faultFree, driver.getRequestCount() * 3 / 4));
+            environment.addFact(new ProfileFact.RequestLimit(faultFree, requestLimit));
             return judgeSeries(true);
         }
         if (failure != null) {
@@ -225,7 +228,7 @@ final class RecoveryCheck {
 
     /**
      * Returns whether the failure of the last run of {@code series} is no finding if the system recovers. While an instance is down, that holds
-     * only for an omitted retry. A request without faults needs no retry, so its failure shows that more is omitted, as by an open breaker.
+     * only for an omitted retry or fallback. A request without faults needs no retry, so its failure shows that more is omitted, as by an open breaker.
      */
     private boolean isHarmlessIfTransient(Series series)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
@@ -236,8 +239,9 @@ final class RecoveryCheck {
                 && failedRun.isFinalFailure()
                 && lease.sandbox().isHealthy()
                 && (!DelayedRuns.hasOnlyInstanceFaults(watch.getFaults())
-                        || (RetryBudgets.hasOmittedRetry(failedRun, earlierRuns, watch.baseline())
-                                && driver.findImmediateFailure() == null));
+                        || ((RetryBudgets.hasOmittedRetry(failedRun, earlierRuns)
+                                        || RetryBudgets.hasOmittedFallback(failedRun, earlierRuns, watch.baseline()))
+                                && driver.findImmediateFailure(1) == null));
     }
 
     /** Sends the requests with the faults of the watch. The control of {@code pacingSeries} sends as many without faults, and no sooner. */
@@ -290,7 +294,7 @@ final class RecoveryCheck {
         attempt.awaitTime(timeSinceStart.minus(environment.time.measureTimeSince(series.startNanos())));
     }
 
-    /** After {@code hasRestarted}, no check may read what earlier runs have stored, since the memory of a process is no durable store. */
+    /** After {@code hasRestarted}, the checks of the earlier runs are not repeated, since a test double may have kept their records in memory. */
     private @Nullable FailedRun findFailureAfter(Series series, boolean hasRestarted)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         Observation cause = series.listRuns().stream()
@@ -298,10 +302,9 @@ final class RecoveryCheck {
                 .orElseThrow();
         Observation laterRun;
         if (hasRestarted) {
-            laterRun = driver.findFailureAfterRestart(
-                    environment.file.usesRunId() ? RunMode.RECOVERING : RunMode.CHECK_IGNORED);
+            laterRun = driver.findFailureAfterRestart();
         } else if (watch.mode().repeatsRequest()) {
-            laterRun = driver.findUnrecoveredRequest();
+            laterRun = driver.findUnrecoveredRequest(countRequiredPasses(series));
             cause = cause.withoutDelays();
         } else {
             laterRun = driver.findFailingRequest(RunMode.RECOVERING, driver.closesConnections());
@@ -312,16 +315,56 @@ final class RecoveryCheck {
         return hasRestarted ? null : repeatChecks(series);
     }
 
-    private @Nullable FailedRun findControlFailure(Series pacingSeries, @Nullable Duration checkTime)
+    /** {@code series} may have broken only one worker or connection of many, above all if it has ended at its first failure. */
+    private int countRequiredPasses(Series series) {
+        int passCount =
+                series.getLastRun().failure() == null ? MIN_QUICK_BURST_LENGTH : RepeatPolicy.DETECTION_PASS_COUNT;
+        return watch.mode().repeatsRequest()
+                ? Math.min(
+                        passCount,
+                        environment.getProfile().getRequestLimit(attempt.experiment())
+                                - driver.getRequestCount()
+                                - series.getLastRun().requestCount()
+                                + 1)
+                : 1;
+    }
+
+    /** A retry budget is renewed, whereas a fallback to another service may have leaked its connections. Returns the run that shows the latter, or null. */
+    private @Nullable FailedRun findLostFallback(Series series)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        Series control = sendSeries(true, pacingSeries);
-        Observation failedRun =
-                control.getLastRun().failure() == null ? driver.findImmediateFailure() : control.getLastRun();
-        if (failedRun != null || checkTime == null) {
-            return failedRun == null ? null : new FailedRun(failedRun);
+        Observation failedRun = series.getLastRun();
+        if (failedRun.failure() == null
+                || !DelayedRuns.hasOnlyInstanceFaults(watch.getFaults())
+                || RetryBudgets.hasOmittedRetry(failedRun, series.listRuns())
+                || driver.continueBurst(watch.getFaults()).failure() == null) {
+            return null;
         }
-        awaitTime(control, checkTime);
-        return repeatChecks(control);
+        attempt.awaitTime(driver.getRecoveryTimeout());
+        return lease.sandbox().isHealthy()
+                        && driver.continueBurst(watch.getFaults()).failure() == null
+                ? null
+                : new FailedRun(failedRun);
+    }
+
+    /** Sends as many requests as {@code pacingSeries} and its test have had, and lasts until the failure of {@code seen} began. */
+    private @Nullable FailedRun findControlFailure(Series pacingSeries, FailedRun seen)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        int requestCount = driver.getRequestCount();
+        Duration failureTime = driver.hasChangedFailure() && seen.getFailure().kind() == FailureKind.LATER_REQUEST
+                ? environment.time.measureTimeSince(pacingSeries.startNanos())
+                : seen.checkTime();
+        Series control = sendSeries(true, pacingSeries);
+        Observation failedRun = control.getLastRun().failure() == null
+                ? driver.findImmediateFailure(requestCount - driver.getRequestCount())
+                : control.getLastRun();
+        if (failedRun == null && failureTime != null) {
+            awaitTime(control, failureTime);
+            if (seen.checkTime() != null) {
+                return repeatChecks(control);
+            }
+            failedRun = driver.findImmediateFailure(1);
+        }
+        return failedRun == null ? null : new FailedRun(failedRun);
     }
 
     /** The requests without faults may have committed what a run has left. The latest run comes first, since the state of others may have expired. */

@@ -91,6 +91,14 @@ public final class OutsideResources {
         return names;
     }
 
+    /** Returns whether one of {@code processes} is known to listen on {@code port}. */
+    static boolean isListening(List<ProcessHandle> processes, int port) throws IOException {
+        Set<String> names = listDescriptorTargets(processes);
+        return listSockets().stream()
+                .anyMatch(
+                        socket -> socket.isListening() && socket.localPort() == port && names.contains(socket.name()));
+    }
+
     private static List<TcpSocket> listSockets() throws IOException {
         List<TcpSocket> sockets = new ArrayList<>();
         readSockets(sockets::add);

@@ -199,19 +199,22 @@ public final class Sandbox implements AutoCloseable {
                 || !readScratch().isEmpty()) {
             return restartSystem();
         }
-        restartAlone(instances);
+        restartAlone(instances, false);
         return collectNames(instances);
     }
 
     /**
-     * Restarts {@code instances}. All other processes, and the scratch directory, stay as they are.
+     * Restarts {@code instances}, with {@code isCrash} without their shutdown. All other processes, and the scratch directory, stay as they are.
      *
      * @throws InputException if one of them does not start
      */
-    public void restartAlone(List<Instance> instances) throws IOException, InterruptedException {
+    public void restartAlone(List<Instance> instances, boolean isCrash) throws IOException, InterruptedException {
         recordUnreportedExit();
         isHealthy = false;
         instances.forEach(instance -> setListening(instance, false));
+        if (isCrash) {
+            processes.killInstances(instances);
+        }
         processes.stopInstances(instances);
         processes.awaitClosedPorts(instances);
         startInstances(instances, false);

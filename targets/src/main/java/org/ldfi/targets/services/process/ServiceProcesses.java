@@ -54,6 +54,12 @@ public interface ServiceProcesses extends CallerLookup, AutoCloseable {
     /** Runs the {@code stop} command before the first start, and returns the {@code instances} that go on listening. */
     List<Instance> stopEarlierSystem(List<Instance> instances) throws IOException, InterruptedException;
 
+    /** Kills the processes of {@code instances} as a crash does, so that no shutdown handler runs. {@link #stopInstances} must follow. */
+    void killInstances(Collection<Instance> instances) throws IOException;
+
+    /** Runs the system's {@code start} command again if it has ended, since it may have loaded data into the instances. */
+    void repeatFinishedStart() throws IOException, InterruptedException;
+
     /** Ends the processes of {@code instances}. */
     void stopInstances(Collection<Instance> instances);
 

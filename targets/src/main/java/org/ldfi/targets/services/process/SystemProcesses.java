@@ -254,6 +254,28 @@ final class SystemProcesses implements ServiceProcesses {
     }
 
     @Override
+    public synchronized void killInstances(Collection<Instance> instances) throws IOException {
+        for (Instance instance : instances) {
+            List<ProcessHandle> handles = Stream.ofNullable(processesByLabel.get(instance.name()))
+                    .flatMap(LoggedProcess::streamHandles)
+                    .toList();
+            // A command such as 'docker run' must live to pass a signal on to the server.
+            if (!ReadinessCheck.acceptsConnections(instance)
+                    || OutsideResources.isListening(handles, instance.upstream().getPort())) {
+                handles.forEach(ProcessHandle::destroyForcibly);
+            }
+        }
+    }
+
+    @Override
+    public void repeatFinishedStart() throws IOException, InterruptedException {
+        LoggedProcess process = processesByLabel.get(SYSTEM_LABEL);
+        if (process != null && !process.tree().getProcess().isAlive()) {
+            runCommand("repeated start", file.commands().start());
+        }
+    }
+
+    @Override
     public synchronized void stopInstances(Collection<Instance> instances) {
         stopProcesses(instances.stream().map(Instance::name).toList());
     }

@@ -22,6 +22,7 @@ public sealed interface ProfileFact
                 ProfileFact.ResetInterval,
                 ProfileFact.RequestLimit,
                 ProfileFact.BurstLength,
+                ProfileFact.CheckScope,
                 ProfileFact.FailingRestart {
     /** A request without faults has failed after runs with faults. */
     record BrokenRequest() implements ProfileFact {}
@@ -52,6 +53,9 @@ public sealed interface ProfileFact
 
     /** A new system is known to serve only {@code requestCount} consecutive requests like {@code faultFree}, as under a rate limit. */
     record RequestLimit(Experiment faultFree, int requestCount) implements ProfileFact {}
+
+    /** If {@code isGlobal}, the check of {@code faultFree} reads what other runs have stored. */
+    record CheckScope(Experiment faultFree, boolean isGlobal) implements ProfileFact {}
 
     /** A passing burst has had {@code requestCount} requests. */
     record BurstLength(int requestCount) implements ProfileFact {}

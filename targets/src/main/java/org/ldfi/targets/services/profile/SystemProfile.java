@@ -1,6 +1,7 @@
 package org.ldfi.targets.services.profile;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -85,6 +86,16 @@ public record SystemProfile(Set<ProfileFact> facts) {
                 .mapToInt(ProfileFact.RequestLimit::requestCount)
                 .min()
                 .orElse(Integer.MAX_VALUE);
+    }
+
+    public Optional<ProfileFact.CheckScope> findCheckScope(Experiment experiment) {
+        return streamFacts(ProfileFact.CheckScope.class)
+                .filter(fact -> fact.faultFree().equals(experiment.withoutFaults()))
+                .findAny();
+    }
+
+    public boolean hasGlobalCheck(Experiment experiment) {
+        return facts.contains(new ProfileFact.CheckScope(experiment.withoutFaults(), true));
     }
 
     /** A burst must have passed. */

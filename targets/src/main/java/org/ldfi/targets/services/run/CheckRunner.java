@@ -164,6 +164,9 @@ public final class CheckRunner {
             return null;
         }
         Failure failure = runCheck(check);
+        if (failure != null && mayRelyOnReset(check)) {
+            return null;
+        }
         Experiment faultFree = check.experiment().withoutFaults();
         Response response = check.response();
         Response control = faultFreeResponses.get(faultFree);
@@ -197,6 +200,25 @@ public final class CheckRunner {
                     "If those requests completed its work, let the check accept that state; otherwise it is a defect"));
         }
         return null;
+    }
+
+    /** Returns whether {@code check}, which has failed, may have counted other requests since the latest {@code reset}. */
+    boolean mayRelyOnReset(Check check) throws IOException, InterruptedException {
+        return check.resetCount() > 0 && failsForUnusedId(check);
+    }
+
+    /** Returns whether {@code check} also fails with the id of no run. */
+    public boolean failsForUnusedId(Check check) throws IOException, InterruptedException {
+        return runCommand(
+                        new Check(
+                                check.sandbox(),
+                                check.experiment(),
+                                UUID.randomUUID().toString(),
+                                check.response(),
+                                false,
+                                check.startNanos()),
+                        true)
+                != null;
     }
 
     private boolean makesCalls(Check check) throws IOException, InterruptedException {

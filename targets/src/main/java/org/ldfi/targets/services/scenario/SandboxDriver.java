@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +16,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.ScopeLimit;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.services.checker.RepeatPolicy;
 import org.ldfi.targets.services.checker.RunClassifier;
@@ -23,6 +25,7 @@ import org.ldfi.targets.services.config.ServicesFile.Service;
 import org.ldfi.targets.services.history.Baseline;
 import org.ldfi.targets.services.history.Call;
 import org.ldfi.targets.services.history.Failure;
+import org.ldfi.targets.services.history.FailureKind;
 import org.ldfi.targets.services.history.HiddenStateException;
 import org.ldfi.targets.services.history.Observation;
 import org.ldfi.targets.services.process.Deployment;
@@ -31,6 +34,7 @@ import org.ldfi.targets.services.process.Sandbox;
 import org.ldfi.targets.services.process.SandboxPool.Lease;
 import org.ldfi.targets.services.profile.ProfileFact;
 import org.ldfi.targets.services.profile.ReplicaRouting;
+import org.ldfi.targets.services.run.CheckRunner;
 import org.ldfi.targets.services.run.ExperimentAttempt;
 import org.ldfi.targets.services.run.RunMode;
 import org.ldfi.targets.services.run.RunResult;
@@ -71,6 +75,10 @@ public final class SandboxDriver {
     private int requestCount;
 
     private boolean isIsolated;
+    /** The reasons for which the latest test of a recovery has seen requests fail. */
+    private final Set<String> polledReasons = new HashSet<>();
+    /** Whether a crashed instance has restarted alone since the latest restart by this driver. */
+    private boolean hasLostMemory;
 
     public SandboxDriver(ExperimentAttempt attempt, Baseline baseline, Lease lease) {
         this(attempt, baseline, lease, true);
@@ -159,13 +167,19 @@ public final class SandboxDriver {
     /** Sends a request of a burst after its first. It meets what the earlier ones have left. */
     public Observation continueBurst(FaultSet faults)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        return executeRun(attempt.omitReset(), faults, RunMode.BURST, false);
+        return executeRun(
+                environment.getProfile().hasGlobalCheck(attempt.experiment()) ? attempt : attempt.omitReset(),
+                faults,
+                RunMode.BURST,
+                false);
     }
 
     /** {@code comparesCalls} says whether the state before the run is one in which the baseline's calls are expected. */
     private Observation executeRun(ExperimentAttempt runAttempt, FaultSet faults, RunMode mode, boolean comparesCalls)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         boolean omitsReset = omitsReset(runAttempt);
+        boolean meetsEarlierState =
+                hasLostMemory || (omitsReset && lease.sandbox().getResets().hasFaults());
         requestCount++;
         latestResult = environment.executeRun(runAttempt, lease, faults, mode);
         latestRun = latestResult.run();
@@ -173,6 +187,9 @@ public final class SandboxDriver {
                 && latestRun.failure() != null
                 && !lease.sandbox().getResets().hasFaults()) {
             learnRequiredReset();
+        }
+        if (meetsEarlierState) {
+            learnCheckScope(latestResult);
         }
         if (omitsReset || !comparesCalls) {
             return latestRun;
@@ -193,6 +210,36 @@ public final class SandboxDriver {
                     attempt, latestRun, baseline, lease.sandbox().getRegistry().hasServedFaults());
         }
         return latestRun;
+    }
+
+    /**
+     * The check of {@code result} may have failed by what an earlier run has rightly left, or by the records that a restart has erased. It then also
+     * fails for an unused run id, but not on a new system. Finding that out ends all attempts, once.
+     */
+    private void learnCheckScope(RunResult result)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        Failure failure = result.run().failure();
+        CheckRunner checks = environment.executor.checks;
+        if (failure == null
+                || failure.kind() != FailureKind.CHECK
+                || failure.isFinal()
+                || environment.getProfile().findCheckScope(attempt.experiment()).isPresent()
+                || !checks.failsForUnusedId(result.check())) {
+            return;
+        }
+        restartInstances(true);
+        RunResult control = environment.executeRun(attempt, lease, FaultSet.EMPTY, RunMode.JUDGED);
+        boolean isGlobal = control.run().failure() == null && !checks.failsForUnusedId(control.check());
+        environment.addFact(new ProfileFact.CheckScope(attempt.experiment().withoutFaults(), isGlobal));
+        if (isGlobal) {
+            environment.gaps.addLimit(
+                    new ScopeLimit(
+                            "global-check",
+                            "",
+                            "what only expect.command would see after an omitted 'reset' or the restart of a crashed instance, since it reads the state of other runs"));
+        }
+        environment.invalidations.invalidateAttempts();
+        attempt.checkCurrent();
     }
 
     private boolean omitsReset(ExperimentAttempt runAttempt) {
@@ -245,6 +292,7 @@ public final class SandboxDriver {
             sandbox.restartInstances(suspectInstances);
         }
         isIsolated |= restartsAll;
+        hasLostMemory = false;
         latestRun = null;
         requestCount = 0;
 
@@ -386,7 +434,7 @@ public final class SandboxDriver {
      */
     public @Nullable Observation findFailingRequest(RunMode mode, boolean awaitsReconnection)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        return pollRequests(mode, RECONNECTION_TIME, true, run -> {
+        return pollRequests(mode, 1, RECONNECTION_TIME, true, run -> {
             boolean isReconnecting = awaitsReconnection && mayBeReconnecting(run);
             if (isReconnecting) {
                 environment.notices.add(
@@ -398,10 +446,14 @@ public final class SandboxDriver {
     }
 
     /** As {@link #findFailingRequest}, after the restart of a crashed instance. Its callers get a window to find it again. */
-    public @Nullable Observation findFailureAfterRestart(RunMode mode)
+    public @Nullable Observation findFailureAfterRestart()
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        hasLostMemory = true;
         return pollRequests(
-                mode,
+                environment.getProfile().hasGlobalCheck(attempt.experiment())
+                        ? RunMode.CHECK_IGNORED
+                        : RunMode.RECOVERING,
+                1,
                 Collections.max(
                         List.of(RECONNECTION_TIME, environment.file.timing().lateWindow())),
                 false,
@@ -409,39 +461,58 @@ public final class SandboxDriver {
     }
 
     /** As {@link #findFailingRequest}, after several requests with faults. A failure counts only if it outlasts any breaker that they have opened. */
-    public @Nullable Observation findUnrecoveredRequest()
+    public @Nullable Observation findUnrecoveredRequest(int passCount)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         return pollRequests(
                 RunMode.JUDGED,
-                Collections.max(
-                        List.of(MAX_BREAKER_TIME, environment.file.timing().lateWindow())),
+                passCount,
+                getRecoveryTimeout(),
                 false,
                 run -> !Objects.requireNonNull(run.failure()).isUntraced());
     }
 
+    /** Returns whether the requests of the latest test of a recovery failed in several ways. The wait, or those requests, may have caused the last. */
+    public boolean hasChangedFailure() {
+        return polledReasons.size() > 1;
+    }
+
+    public Duration getRecoveryTimeout() {
+        return Collections.max(
+                List.of(MAX_BREAKER_TIME, environment.file.timing().lateWindow()));
+    }
+
     /** As {@link #findUnrecoveredRequest}, but no failure is tolerated. */
-    public @Nullable Observation findImmediateFailure()
+    public @Nullable Observation findImmediateFailure(int passCount)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        return pollRequests(RunMode.JUDGED, Duration.ZERO, false, run -> false);
+        return pollRequests(RunMode.JUDGED, passCount, Duration.ZERO, false, run -> false);
     }
 
     /**
-     * Sends requests without faults, and if possible without {@code reset}, until consecutive ones have passed at each position of the
+     * Sends requests without faults, and if possible without {@code reset}, until {@code minPassCount} consecutive ones have passed, and one at each position of the
      * balancers. Returns null then, or else the first failure that is not {@code isTolerated} or that comes after {@code timeout}.
      */
     private @Nullable Observation pollRequests(
-            RunMode mode, Duration timeout, boolean comparesCalls, Predicate<Observation> isTolerated)
+            RunMode mode, int minPassCount, Duration timeout, boolean comparesCalls, Predicate<Observation> isTolerated)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         long startNanos = environment.clock.getNanos();
-        int requiredPassCount = baseline.predecessors().size();
+        polledReasons.clear();
+        int requiredPassCount = Math.max(minPassCount, baseline.predecessors().size());
+        // A check that counts what all runs have left needs the reset, so one further request gets both.
+        boolean defersCheck =
+                omitsReset(attempt.omitReset()) && environment.getProfile().hasGlobalCheck(attempt.experiment());
         for (int passCount = 0, failureCount = 0; passCount < requiredPassCount; ) {
             Duration elapsed = Duration.ofNanos(environment.clock.getNanos() - startNanos);
-            Observation run = executeRun(attempt.omitReset(), FaultSet.EMPTY, mode, comparesCalls);
+            Observation run = executeRun(
+                    attempt.omitReset(), FaultSet.EMPTY, defersCheck ? RunMode.CHECK_IGNORED : mode, comparesCalls);
+            if (defersCheck && run.failure() == null && passCount == requiredPassCount - 1) {
+                run = executeRun(attempt, FaultSet.EMPTY, mode, comparesCalls);
+            }
             if (run.failure() == null) {
                 passCount++;
                 continue;
             }
             environment.addFact(new ProfileFact.BrokenRequest());
+            polledReasons.add(run.failure().reason());
             if (!lease.sandbox().isHealthy() || !isTolerated.test(run)) {
                 return run;
             }

@@ -93,7 +93,7 @@ public final class ScenarioExecutor {
         } else if (step instanceof Step.SendOthers send) {
             return sendOtherRequests(send.mode());
         } else if (step instanceof Step.AwaitRecovery) {
-            return addEvent(EventKind.LATER_REQUEST, driver.getRequestCount(), driver.findUnrecoveredRequest());
+            return addEvent(EventKind.LATER_REQUEST, driver.getRequestCount(), driver.findUnrecoveredRequest(1));
         } else if (step instanceof Step.Inspect inspect) {
             return addInspection(findUntracedFailure(inspect.includesIdleCalls()));
         } else if (step instanceof Step.RepeatCheck repeat) {
