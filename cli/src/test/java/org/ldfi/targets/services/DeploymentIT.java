@@ -8,11 +8,14 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.cli.ExitCode;
 
 @Timeout(300)
+@Execution(ExecutionMode.CONCURRENT)
 class DeploymentIT extends CampaignTestBase {
     @Test
     void aBuildIdThatChangesAfterTheRunsWithoutFaultsPreventsTheVerdict() throws IOException {

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.cli.CommandResult;
@@ -20,6 +22,7 @@ import org.ldfi.model.Outcome;
 import org.ldfi.targets.TargetFactory;
 
 /** Calls that only some requests or some processes make. */
+@Execution(ExecutionMode.CONCURRENT)
 class RareCallsIT extends HttpTargetTestBase {
     private volatile List<String> targets = List.of();
 

@@ -7,12 +7,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Outcome;
 import org.ldfi.targets.TargetFactory;
 
 /** A correct system that makes one call only in a sample of its requests. Each test fixes a sequence that random sampling can give. */
+@Execution(ExecutionMode.CONCURRENT)
 class SampledCallsIT extends HttpTargetTestBase {
     private static final String SAMPLED_FAULT = "error:audit.post.log@1";
 
