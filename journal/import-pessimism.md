@@ -36,6 +36,16 @@ configuration classes. Those of Kubernetes, gRPC, Spring's precedence and Microm
 
 The breakers of the original meshes do not stop retries, and the imported ones now do. On two small siblings that was the only difference between the old and the new import.
 
+**Time,** in alternating runs on 2 cores of a loaded machine:
+
+| input | before | now |
+| --- | --- | --- |
+| A million OTLP spans | 8.8 s, 8.1 s, 9.6 s | 9.9 s, 8.9 s, 10.4 s |
+| 300,000 Zipkin spans | 7.1 s, 6.7 s, 6.8 s | 8.9 s, 9.3 s, 9.5 s |
+
+The first version took 16% longer on OTLP. Indexing spans by service only when some share an id, and caching what the origin of a URL gives, left 10%; the profile is flat. Zipkin pays for the pass
+that merges parts. Skipping the codec's dictionary there, and serializing each span straight to bytes, gave 10.0 s, 8.8 s and 9.2 s, so both were dropped.
+
 **Open.** A mesh has no step for a sequence, so one inside a parallel branch still becomes further branches, and its delays do not add up. It is now listed. A chain of `fallback_on: [ok]` could
 express it for required calls, but the reports would call those fallbacks; it was not tried. A step has one number of attempts and one `failover`, so two layers of retries give the lower number,
 and a sidecar's failover also applies to the caller's own retries.

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.lang3.StringUtils;
@@ -68,7 +68,6 @@ final class SpanSummaries {
             "redis.dial");
 
     private static final Pattern SIDECAR_NODE_ID = Pattern.compile("(?:sidecar|router)~[^~]*+~[^~]*\\.([\\w-]++)~.*");
-    private static final Pattern URL_ORIGIN = Pattern.compile("\\w++://([^/?#]*+)");
     private static final Pattern ID =
             Pattern.compile("(?<![^/ ])(?!v\\d{1,2}(?![^/ ]))(?=[^/ ]*(?:@|\\d\\d|\\d\\p{Alpha}++\\d)|\\d)[^/ ]++");
     /** Captures the text up to the first segment of a path that is no prefix of an API. Later segments may be personal values. */
@@ -90,6 +89,10 @@ final class SpanSummaries {
     /** The tags of a span that several steps need. {@code path} is that of {@code url}. */
     private record Request(String url, String path, String httpMethod, String rpcMethod, boolean isQuery) {}
 
+    /** The values of the tags that the origin of a URL gives. */
+    private record Origin(String address, String hash, String port) {}
+
+    private final Map<String, Origin> originsByText = new HashMap<>();
     private final Map<String, String> normalizedServices = new HashMap<>();
     private final Map<String, String> namesByRoute = new HashMap<>();
     private final Map<String, String> namesBySpanName = new HashMap<>();
@@ -109,9 +112,8 @@ final class SpanSummaries {
         addSidecarNamespace(span, tags);
         String url = StringUtils.left(
                 span.findTag("url.full", "http.url", "url.path", "http.target", "http.path"), MAX_TEXT_LENGTH);
-        Matcher origin = URL_ORIGIN.matcher(url);
-        boolean hasOrigin = origin.lookingAt();
-        String target = url.substring(hasOrigin ? origin.end() : 0);
+        int originLength = countOriginCharacters(url);
+        String target = url.substring(originLength);
         Request request = new Request(url, removeQuery(target), span.findHttpMethod(), span.findRpcMethod(), isQuery);
         if (!(url.isEmpty() ? request.rpcMethod() : target).isEmpty()) {
             tags.put(REQUEST, Integer.toString(hashPath(url.isEmpty() ? request.rpcMethod() : request.path())));
@@ -125,16 +127,7 @@ final class SpanSummaries {
                             span.findTag("http.request.resend_count", "http.resend_count", "previous-rpc-attempts"))) {
                 tags.put(RESENT, "true");
             }
-            tags.put(PEER, findPeer(span, hasOrigin ? "http://" + origin.group(1) : ""));
-            if (hasOrigin) {
-                tags.put(ORIGIN, Integer.toString(origin.group(1).hashCode()));
-            }
-            String port = hasOrigin
-                    ? StringUtils.defaultIfEmpty(StringUtils.substringAfterLast(origin.group(1), ':'), "80")
-                    : span.findTag("server.port", "net.peer.port");
-            if (StringUtils.isNumeric(port)) {
-                tags.put(PORT, port);
-            }
+            addAddress(span, url.substring(0, originLength), tags);
         } else {
             String zone = span.findTag(TraceSpan.ZONE_TAG);
             if (!zone.isEmpty()) {
@@ -161,6 +154,39 @@ final class SpanSummaries {
                 span.startUs(),
                 span.endUs(),
                 tags);
+    }
+
+    /** Returns the length of the scheme and the authority, or 0 if {@code url} has none. */
+    private static int countOriginCharacters(String url) {
+        int colonIndex = url.indexOf(':');
+        if (colonIndex < 1 || url.indexOf('/') != colonIndex + 1 || !url.startsWith("//", colonIndex + 1)) {
+            return 0;
+        }
+        int length = colonIndex + "://".length();
+        while (length < url.length() && "/?#".indexOf(url.charAt(length)) < 0) {
+            length++;
+        }
+        return length;
+    }
+
+    private void addAddress(TraceSpan span, String originText, Map<String, String> tags) {
+        Origin origin = convertCached(originsByText, originText, text -> {
+            String authority = StringUtils.substringAfter(text, "://");
+            return text.isEmpty()
+                    ? new Origin("", "", "")
+                    : new Origin(
+                            "http://" + authority,
+                            Integer.toString(authority.hashCode()),
+                            StringUtils.defaultIfEmpty(StringUtils.substringAfterLast(authority, ':'), "80"));
+        });
+        tags.put(PEER, findPeer(span, origin.address()));
+        if (!originText.isEmpty()) {
+            tags.put(ORIGIN, origin.hash());
+        }
+        String port = originText.isEmpty() ? span.findTag("server.port", "net.peer.port") : origin.port();
+        if (StringUtils.isNumeric(port)) {
+            tags.put(PORT, port);
+        }
     }
 
     private static void addSidecarNamespace(TraceSpan span, Map<String, String> tags) {
@@ -357,12 +383,12 @@ final class SpanSummaries {
                 : ATTRIBUTE_PREFIX + tag;
     }
 
-    private static String convertCached(Map<String, String> cache, String text, UnaryOperator<String> converter) {
+    private static <T> T convertCached(Map<String, T> cache, String text, Function<String, T> converter) {
         if (cache.size() > MAX_CACHE_SIZE) {
             cache.clear();
         }
         String key = StringUtils.left(text, MAX_TEXT_LENGTH);
-        String value = cache.get(key);
+        T value = cache.get(key);
         return value != null ? value : cache.computeIfAbsent(key, converter);
     }
 }

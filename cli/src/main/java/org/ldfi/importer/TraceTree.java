@@ -20,8 +20,9 @@ final class TraceTree {
     private final List<TraceSpan> spans;
     private final Map<String, TraceSpan> clientsById = new HashMap<>();
     /** Where a client and a server share an id, this has the server. */
-    private final Map<String, TraceSpan> spansById = new HashMap<>();
+    private final Map<String, TraceSpan> spansById;
 
+    /** This map and the others are empty unless some spans share an id. */
     private final Map<SpanKey, TraceSpan> spansByKey = new HashMap<>();
     /** The servers that share an id and a service, as after a proxy's retry, by their start. */
     private final Map<SpanKey, NavigableMap<Long, TraceSpan>> repeatedServersByKey = new HashMap<>();
@@ -31,22 +32,24 @@ final class TraceTree {
 
     TraceTree(List<TraceSpan> spans) {
         this.spans = spans;
-        for (TraceSpan span : spans) {
-            spansById.merge(span.id(), span, TraceTree::preferServer);
-            SpanKey key = new SpanKey(span.id(), span.service());
-            TraceSpan first = spansByKey.merge(key, span, TraceTree::preferServer);
-            if (span.kind() == Kind.SERVER && first.startUs() != span.startUs()) {
-                repeatedServersByKey
-                        .computeIfAbsent(key, newKey -> new TreeMap<>())
-                        .put(span.startUs(), span);
-            }
-            if (span.kind() == Kind.CLIENT) {
-                clientsById.put(span.id(), span);
-            }
+        spansById = new HashMap<>(2 * spans.size());
+        spans.forEach(span -> spansById.merge(span.id(), span, TraceTree::preferServer));
+        if (spansById.size() < spans.size()) {
+            spans.forEach(this::indexSharedId);
         }
         for (TraceSpan span : spans) {
             TraceSpan parent = findParent(span);
             (parent == null ? roots : childrenByParent.computeIfAbsent(parent, key -> new ArrayList<>())).add(span);
+        }
+    }
+
+    private void indexSharedId(TraceSpan span) {
+        SpanKey key = new SpanKey(span.id(), span.service());
+        TraceSpan first = spansByKey.merge(key, span, TraceTree::preferServer);
+        if (span.kind() == Kind.SERVER && first.startUs() != span.startUs()) {
+            repeatedServersByKey.computeIfAbsent(key, newKey -> new TreeMap<>()).put(span.startUs(), span);
+        } else if (span.kind() == Kind.CLIENT) {
+            clientsById.put(span.id(), span);
         }
     }
 
@@ -69,6 +72,9 @@ final class TraceTree {
         }
         if (span.parentId().isEmpty()) {
             return null;
+        }
+        if (spansByKey.isEmpty()) {
+            return spansById.get(span.parentId());
         }
         SpanKey key = new SpanKey(span.parentId(), span.service());
         Map.Entry<Long, TraceSpan> laterServer = repeatedServersByKey.containsKey(key)
