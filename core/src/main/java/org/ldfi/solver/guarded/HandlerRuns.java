@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.graph.Action;
 import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.LineageGraph;
@@ -14,16 +15,25 @@ import org.ldfi.lineage.graph.Rule;
 import org.ldfi.lineage.graph.Site;
 import org.ldfi.lineage.graph.SiteTree;
 import org.ldfi.lineage.graph.State;
+import org.ldfi.model.SpanKind;
 
 /** Finds the runs of handlers in the predicted runs of one workspace. */
 final class HandlerRuns {
     /** One run of {@code handler}. */
     record HandlerRun(Rule handler, Site site, Derivation run) {}
 
-    /** @param mayBeRetried whether no run has shown what follows a timeout of this attempt, on any call path */
-    record Attempt(Child.Rpc rpc, boolean mayBeRetried, int result) {
+    /**
+     * @param mayBeRetried whether no run has shown what follows a timeout of this attempt, on any call path
+     * @param race the race whose branch it is, if any
+     */
+    record Attempt(Child.Rpc rpc, boolean mayBeRetried, int result, SpanKind.@Nullable Race race) {
         String getName() {
             return rpc.spec.name();
+        }
+
+        /** Returns whether a further attempt may follow if the one of this call with {@code name} is dropped. */
+        boolean mayHaveSuccessor(String name) {
+            return race == null || hasLaterBranch(race, name);
         }
     }
 
@@ -92,6 +102,18 @@ final class HandlerRuns {
                 .contains(name);
     }
 
+    private static SpanKind.@Nullable Race findRace(State state) {
+        State first = state.rule.initialState;
+        return first != null && first.action instanceof Action.Race race ? race.kind() : null;
+    }
+
+    /** A race declares its branches. Dropping its last one would show no attempt, and fail the callers with the other claims of their pack. */
+    private static boolean hasLaterBranch(SpanKind.Race race, String name) {
+        return race.branches().stream()
+                .filter(branch -> branch.name().equals(name))
+                .anyMatch(branch -> race.branches().stream().anyMatch(later -> later.offsetMs() > branch.offsetMs()));
+    }
+
     private static Set<Rule> collectAncestors(Rule rule, Set<Rule> ancestors) {
         rule.parents.stream().filter(ancestors::add).forEach(parent -> collectAncestors(parent, ancestors));
         return ancestors;
@@ -130,10 +152,13 @@ final class HandlerRuns {
         for (Derivation.Step step : run.steps) {
             State state = step.state();
             if (step.child() instanceof Child.Rpc rpc) {
-                boolean mayBeRetried = state != null
+                SpanKind.Race race = state == null ? null : findRace(state);
+                boolean mayBeRetried = race != null
+                        ? hasLaterBranch(race, rpc.spec.name())
+                        : state != null
                         && state.children.length > 0
                         && !graph.getGuesser().hasObservedTimeout(state);
-                attempts.add(new Attempt(rpc, mayBeRetried, step.run().result));
+                attempts.add(new Attempt(rpc, mayBeRetried, step.run().result, race));
             } else {
                 collectAttempts(step.run(), attempts);
             }

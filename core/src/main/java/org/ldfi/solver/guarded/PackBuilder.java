@@ -109,9 +109,14 @@ final class PackBuilder {
     private long countJoinable(int classIndex, List<MovableWitness> witnesses) {
         packRun = workspace.predictRun(classIndex);
         reached.replaceRun(packRun);
-        return witnesses.stream()
-                .filter(witness -> witness.handlers().stream().anyMatch(reached::reachesHandler))
-                .count();
+        return witnesses.stream().filter(witness -> matchesRun(witness, classIndex)).count();
+    }
+
+    /** Returns whether the selected run, which is one of {@code classIndex}, has the attributes that {@code witness} needs in some run of its handlers. */
+    boolean matchesRun(MovableWitness witness, int classIndex) {
+        return witness.attributes().matchesClass(classIndex)
+                || (witness.localAttributes().matchesClass(classIndex)
+                        && witness.handlers().stream().anyMatch(reached::reachesHandler));
     }
 
     /** Injects the faults of {@code pack}, which the other methods require. A pack that exceeds {@code durationLimitMs} may keep its duration. */
@@ -136,7 +141,7 @@ final class PackBuilder {
     boolean joinPack(Pack pack, MovableWitness witness, boolean movesWitness) {
         Candidate candidate = witness.candidate();
         List<IntList> variants = new ArrayList<>();
-        if (reached.reachesHandler(candidate.anchor())) {
+        if (reached.reachesHandler(candidate.anchor()) && (witness.attributes().matchesClass(pack.classIndex) || !matchesRun(witness, pack.classIndex))) {
             variants.add(candidate.faults());
         }
         boolean isLocal = witness.localFaults().size() == candidate.faults().size();

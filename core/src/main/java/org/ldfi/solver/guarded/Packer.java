@@ -1,6 +1,9 @@
 package org.ldfi.solver.guarded;
 
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -12,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.ldfi.lineage.graph.Rule;
 import org.ldfi.model.Fault;
@@ -61,8 +65,10 @@ final class Packer {
     /** The jobs of a wave need unequal numbers of packs, so each may propose this many times its share. */
     private static final int SHARE_EXTENSION_FACTOR = 3;
 
-    /** A new pack chooses among this many random request classes, by a sample of this many open witnesses. */
-    private static final int TRIED_CLASS_COUNT = 6;
+    /** Of this many random request classes, a new pack predicts the few whose attributes suit the most of a sample of the open witnesses. */
+    private static final int SAMPLED_CLASS_COUNT = 1000;
+
+    private static final int TRIED_CLASS_COUNT = 4;
 
     private static final int SAMPLED_WITNESS_COUNT = 200;
 
@@ -262,16 +268,25 @@ final class Packer {
         if (seed == null) {
             return false;
         }
-        IntList classes = needsJoiners && job.getPacking().getSpeculates()
-                ? IntArrayList.toList(random.ints(
-                                TRIED_CLASS_COUNT, 0, workspace.domain.classes().size())
-                        .distinct())
-                : IntList.of();
         List<MovableWitness> sample = joiners.stream()
                 .filter(this::isOpen)
                 .limit(SAMPLED_WITNESS_COUNT)
                 .toList();
+        IntList classes = needsJoiners && job.getPacking().getSpeculates() ? chooseClasses(seed, sample) : IntList.of();
         return packs.add(builder.openPack(seed, classes, sample, maxDurationMs));
+    }
+
+    private IntList chooseClasses(MovableWitness seed, List<MovableWitness> others) {
+        int classCount = workspace.domain.classes().size();
+        Int2LongMap countsByClass = new Int2LongLinkedOpenHashMap();
+        random.ints(Math.min(SAMPLED_CLASS_COUNT, 2L * classCount), 0, classCount)
+                .filter(seed.attributes()::matchesClass)
+                .forEach(classIndex -> countsByClass.computeIfAbsent(classIndex, absent -> others.stream()
+                        .filter(witness -> witness.attributes().matchesClass(classIndex))
+                        .count()));
+        IntList classes = new IntArrayList(countsByClass.keySet());
+        classes.sort(IntComparator.comparingLong(classIndex -> -countsByClass.get(classIndex)));
+        return classes.subList(0, Math.min(TRIED_CLASS_COUNT, classes.size()));
     }
 
     /** The next pack begins with the witnesses that this one has not tried. */
@@ -280,19 +295,26 @@ final class Packer {
         // A round does not wait for a slow pack, so the quick witnesses are kept out of it.
         long minDurationMs =
                 builder.getDurationMs() > maxDurationMs + RoundRuns.MAX_STRAGGLER_DELAY_MS ? maxDurationMs : 0;
+        Predicate<MovableWitness> isEligible = witness -> witness.candidate().followsRequest() == pack.seed.followsRequest()
+                && witness.durationMs() >= minDurationMs;
+        Predicate<MovableWitness> matchesRun = witness -> builder.matchesRun(witness, pack.classIndex);
+        long joinCount = joinWitnesses(pack, isEligible.and(matchesRun), maxJoinCount, MAX_REJECTIONS);
+        if (maxJoinCount == Long.MAX_VALUE) {
+            long unlikelyCount = joinWitnesses(pack, isEligible.and(matchesRun.negate()), maxJoinCount, Math.min(MAX_REJECTIONS, builder.getRejectionCount() + 20));
+            //DIAG
+        }
+    }
+
+    private long joinWitnesses(Pack pack, Predicate<MovableWitness> isSelected, long maxJoinCount, int maxRejectionCount) {
         int joinCount = 0;
         int index = 0;
-        for (;
-                index < joiners.size() && joinCount < maxJoinCount && builder.getRejectionCount() < MAX_REJECTIONS;
-                index++) {
+        for (; index < joiners.size() && joinCount < maxJoinCount && builder.getRejectionCount() < maxRejectionCount; index++) {
             MovableWitness witness = joiners.get(index);
-            if (witness.candidate().followsRequest() == pack.seed.followsRequest()
-                    && witness.durationMs() >= minDurationMs
-                    && isOpen(witness)
-                    && builder.joinPack(pack, witness, maxJoinCount == Long.MAX_VALUE)) {
+            if (isOpen(witness) && isSelected.test(witness) && builder.joinPack(pack, witness, maxJoinCount == Long.MAX_VALUE)) {
                 joinCount++;
             }
         }
         Collections.rotate(joiners, -index);
+        return joinCount;
     }
 }

@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.ldfi.lineage.graph.Child;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.ResultTable;
 import org.ldfi.model.Fault;
@@ -63,16 +62,17 @@ final class RetrySpeculation {
         for (Attempt attempt : handlerRuns.listAttempts(caller)) {
             Matcher name = NUMBERED_NAME.matcher(attempt.getName());
             if (attempt.mayBeRetried() && attempt.result() == ResultTable.TIMEOUT && name.matches()) {
-                addRetries(caller, attempt.rpc(), name.group(1), Integer.parseInt(name.group(2)));
+                addRetries(caller, attempt, name.group(1), Integer.parseInt(name.group(2)));
             }
         }
     }
 
-    private void addRetries(HandlerRun caller, Child.Rpc attempt, String prefix, int attemptNumber) {
+    private void addRetries(HandlerRun caller, Attempt attempt, String prefix, int attemptNumber) {
         String path = workspace.sites.formatPath(caller.site());
-        long costMs = attempt.kind.timeoutMs() > MAX_TIMEOUT_MS ? attempt.kind.timeoutMs() : 0;
+        long timeoutMs = attempt.rpc().kind.timeoutMs();
+        long costMs = timeoutMs > MAX_TIMEOUT_MS ? timeoutMs : 0;
         for (int number = attemptNumber + 1;
-                number <= size && costMs <= spareMs && !handlerRuns.hasAttempt(caller.handler(), prefix + number);
+                number <= size && attempt.mayHaveSuccessor(prefix + number) && costMs <= spareMs && !handlerRuns.hasAttempt(caller.handler(), prefix + number);
                 number++) {
             Fault fault = new Fault(FaultKind.DROP_REQUEST, (path.isEmpty() ? "" : path + "/") + prefix + number);
             if (isInScope.test(fault) && faults.add(fault)) {
