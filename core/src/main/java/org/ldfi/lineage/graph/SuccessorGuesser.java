@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Results;
 
@@ -39,6 +40,9 @@ public final class SuccessorGuesser {
     /** By {@link Rule#index}, the union of the {@link Rule#rpcNameMask}s of the analogous rules. */
     private final long[] rpcNameMasks;
 
+    /** By two indexes into {@link #failures}: how many more attempts are retried after both or after neither, than after only the second. */
+    private final int[][] retryBalances;
+
     private boolean hasBranch;
 
     SuccessorGuesser(LineageGraph graph) {
@@ -47,6 +51,7 @@ public final class SuccessorGuesser {
                 .mapToInt(results::getId)
                 .filter(id -> id >= 0)
                 .toArray();
+        retryBalances = new int[failures.length][failures.length];
         long[] analogyKeys = graph.getRules().stream()
                 .mapToLong(SuccessorGuesser::computeAnalogyKey)
                 .toArray();
@@ -122,12 +127,36 @@ public final class SuccessorGuesser {
 
     private void indexState(State state, long analogyKey) {
         analogyKeysByState.put(state.key, analogyKey);
-        examplesByAnalogyKey.putIfAbsent(analogyKey, state);
+        if (examplesByAnalogyKey.putIfAbsent(analogyKey, state) == null && isAttempt(state)) {
+            countRetries(state);
+        }
         hasBranch |=
                 state.getSuccessors().size() > 1 && state.children.length > 0 && state.children[0] instanceof Child.Rpc;
         for (Long2ObjectMap.Entry<State> successor : state.getSuccessors().long2ObjectEntrySet()) {
             indexState(successor.getValue(), Keys.combine(analogyKey, successor.getLongKey()));
         }
+    }
+
+    private static boolean isAttempt(State state) {
+        return state.children.length == 1 && state.children[0] instanceof Child.Rpc;
+    }
+
+    private void countRetries(State attempt) {
+        for (int first = 0; first < failures.length; first++) {
+            State firstSuccessor = attempt.getSuccessor(results.getGuardTerm(attempt.children[0], failures[first]));
+            for (int second = 0; firstSuccessor != null && second < failures.length; second++) {
+                State retry = attempt.getSuccessor(results.getGuardTerm(attempt.children[0], failures[second]));
+                if (retry != null && retry.children.length > 0) {
+                    retryBalances[first][second] += firstSuccessor.children.length > 0 ? 1 : -1;
+                }
+            }
+        }
+    }
+
+    /** Returns whether most attempts that are retried after {@code failures[failureIndex]} are not retried after {@code result}. */
+    private boolean isUsuallyFinal(int result, int failureIndex) {
+        return IntStream.range(0, failures.length)
+                .anyMatch(index -> failures[index] == result && retryBalances[index][failureIndex] < 0);
     }
 
     /**
@@ -165,7 +194,9 @@ public final class SuccessorGuesser {
                                 : (keepsSuccesses || result <= ResultTable.CRASHED ? result : ResultTable.OK));
                 long analogyKey = Keys.combine(sourceKey, guard);
                 State example = examplesByAnalogyKey.get(analogyKey);
-                if (example != null) {
+                if (example != null && index >= 0 && example.children.length > 0 && isAttempt(state) && isUsuallyFinal(childResults[0], index)) {
+                    return createEnd(state, key, childResults[0]);
+                } else if (example != null) {
                     return new Guess(copyState(example, state.rule, key), analogyKey);
                 }
             }
@@ -179,11 +210,17 @@ public final class SuccessorGuesser {
                 && Arrays.stream(childResults)
                         .noneMatch(result -> result == ResultTable.TRUE || result == ResultTable.FALSE);
         if (usual == null || recovers || (failure >= 0 && hasBranch)) {
-            int result = failure < 0 ? ResultTable.OK : failure;
-            return new Guess(
-                    new State(key, state.rule, new Action.End(results.getName(result), 0), NO_CHILDREN, result), key);
+            return createEnd(state, key, failure < 0 ? ResultTable.OK : failure);
+        } else if (state.children[0] instanceof Child.CounterTest test && !test.isFinal && childResults[0] == ResultTable.TRUE) {
+            // An exhausted budget or an open breaker fails its call.
+            return createEnd(state, key, ResultTable.TIMEOUT);
         }
         return new Guess(copyState(usual, state.rule, key), analogyKeysByState.get(usual.key));
+    }
+
+    private Guess createEnd(State state, long key, int result) {
+        return new Guess(
+                new State(key, state.rule, new Action.End(results.getName(result), 0), NO_CHILDREN, result), key);
     }
 
     private @Nullable Guess findGuess(State state) {
