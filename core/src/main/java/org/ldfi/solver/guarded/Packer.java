@@ -49,6 +49,9 @@ final class Packer {
     /** The rejections after which a pack counts as full. */
     private static final int MAX_REJECTIONS = 150;
 
+    /** Of those, the rejections of witnesses whose {@link RequiredAttributes} the pack's class lacks. */
+    private static final int MAX_UNLIKELY_REJECTIONS = 20;
+
     /** A round waits for its slowest run, so a pack may take only this much longer than most witnesses do alone. */
     private static final long MIN_ADDED_MS = 2000;
 
@@ -289,7 +292,6 @@ final class Packer {
         return classes.subList(0, Math.min(TRIED_CLASS_COUNT, classes.size()));
     }
 
-    /** The next pack begins with the witnesses that this one has not tried. */
     private void extendPack(Pack pack, long maxJoinCount) {
         builder.selectPack(pack, maxDurationMs);
         // A round does not wait for a slow pack, so the quick witnesses are kept out of it.
@@ -298,14 +300,14 @@ final class Packer {
         Predicate<MovableWitness> isEligible = witness -> witness.candidate().followsRequest() == pack.seed.followsRequest()
                 && witness.durationMs() >= minDurationMs;
         Predicate<MovableWitness> matchesRun = witness -> builder.matchesRun(witness, pack.classIndex);
-        long joinCount = joinWitnesses(pack, isEligible.and(matchesRun), maxJoinCount, MAX_REJECTIONS);
+        joinWitnesses(pack, isEligible.and(matchesRun), maxJoinCount, MAX_REJECTIONS);
         if (maxJoinCount == Long.MAX_VALUE) {
-            long unlikelyCount = joinWitnesses(pack, isEligible.and(matchesRun.negate()), maxJoinCount, Math.min(MAX_REJECTIONS, builder.getRejectionCount() + 20));
-            //DIAG
+            joinWitnesses(pack, isEligible.and(matchesRun.negate()), maxJoinCount, Math.min(MAX_REJECTIONS, builder.getRejectionCount() + MAX_UNLIKELY_REJECTIONS));
         }
     }
 
-    private long joinWitnesses(Pack pack, Predicate<MovableWitness> isSelected, long maxJoinCount, int maxRejectionCount) {
+    /** The next pack begins with the witnesses that this one has not tried. */
+    private void joinWitnesses(Pack pack, Predicate<MovableWitness> isSelected, long maxJoinCount, int maxRejectionCount) {
         int joinCount = 0;
         int index = 0;
         for (; index < joiners.size() && joinCount < maxJoinCount && builder.getRejectionCount() < maxRejectionCount; index++) {
@@ -315,6 +317,5 @@ final class Packer {
             }
         }
         Collections.rotate(joiners, -index);
-        return joinCount;
     }
 }
