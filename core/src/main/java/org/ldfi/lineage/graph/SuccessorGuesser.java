@@ -194,7 +194,11 @@ public final class SuccessorGuesser {
                                 : (keepsSuccesses || result <= ResultTable.CRASHED ? result : ResultTable.OK));
                 long analogyKey = Keys.combine(sourceKey, guard);
                 State example = examplesByAnalogyKey.get(analogyKey);
-                if (example != null && index >= 0 && example.children.length > 0 && isAttempt(state) && isUsuallyFinal(childResults[0], index)) {
+                if (example != null
+                        && index >= 0
+                        && example.children.length > 0
+                        && isAttempt(state)
+                        && isUsuallyFinal(childResults[0], index)) {
                     return createEnd(state, key, childResults[0]);
                 } else if (example != null) {
                     return new Guess(copyState(example, state.rule, key), analogyKey);
@@ -211,7 +215,9 @@ public final class SuccessorGuesser {
                         .noneMatch(result -> result == ResultTable.TRUE || result == ResultTable.FALSE);
         if (usual == null || recovers || (failure >= 0 && hasBranch)) {
             return createEnd(state, key, failure < 0 ? ResultTable.OK : failure);
-        } else if (state.children[0] instanceof Child.CounterTest test && !test.isFinal && childResults[0] == ResultTable.TRUE) {
+        } else if (state.children[0] instanceof Child.CounterTest test
+                && !test.isFinal
+                && childResults[0] == ResultTable.TRUE) {
             // An exhausted budget or an open breaker fails its call.
             return createEnd(state, key, ResultTable.TIMEOUT);
         }

@@ -156,8 +156,8 @@ final class HandlerRuns {
                 boolean mayBeRetried = race != null
                         ? hasLaterBranch(race, rpc.spec.name())
                         : state != null
-                        && state.children.length > 0
-                        && !graph.getGuesser().hasObservedTimeout(state);
+                                && state.children.length > 0
+                                && !graph.getGuesser().hasObservedTimeout(state);
                 attempts.add(new Attempt(rpc, mayBeRetried, step.run().result, race));
             } else {
                 collectAttempts(step.run(), attempts);

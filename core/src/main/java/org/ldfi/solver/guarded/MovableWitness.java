@@ -20,7 +20,14 @@ import org.ldfi.solver.guarded.HandlerRuns.HandlerRun;
  * @param attributes those that all its faults need
  * @param localAttributes those that the local faults need in a run of the handler
  */
-record MovableWitness(Candidate candidate, Site site, IntList localFaults, List<Rule> handlers, long durationMs, RequiredAttributes attributes, RequiredAttributes localAttributes) {
+record MovableWitness(
+        Candidate candidate,
+        Site site,
+        IntList localFaults,
+        List<Rule> handlers,
+        long durationMs,
+        RequiredAttributes attributes,
+        RequiredAttributes localAttributes) {
     /** @param handlersByBehavior the handlers of the graph by {@link Rule#getBehaviorKey} */
     static MovableWitness locateWitness(
             Workspace workspace,
@@ -30,10 +37,17 @@ record MovableWitness(Candidate candidate, Site site, IntList localFaults, List<
         workspace.scenario.replaceInjected(candidate.faults());
         Derivation run = workspace.predictRun(candidate.classIndex());
         HandlerRun target = handlerRuns.findHypothesis(run, candidate.target().key());
-        RequiredAttributes attributes = new RequiredAttributes(workspace, run, workspace.sites.getRoot(), candidate.target().key());
+        RequiredAttributes attributes = new RequiredAttributes(
+                workspace, run, workspace.sites.getRoot(), candidate.target().key());
         if (target == null) {
             return new MovableWitness(
-                    candidate, workspace.sites.getRoot(), candidate.faults(), List.of(), run.measureExtentMs(), attributes, attributes);
+                    candidate,
+                    workspace.sites.getRoot(),
+                    candidate.faults(),
+                    List.of(),
+                    run.measureExtentMs(),
+                    attributes,
+                    attributes);
         }
         IntList localFaults = IntArrayList.toList(candidate
                 .faults()
@@ -52,7 +66,13 @@ record MovableWitness(Candidate candidate, Site site, IntList localFaults, List<
                 isShared
                         ? handlersByBehavior.getOrDefault(target.handler().getBehaviorKey(), List.of())
                         : List.of(target.handler()),
-                run.measureExtentMs(), attributes, new RequiredAttributes(workspace, target.run(), target.site(), candidate.target().key()));
+                run.measureExtentMs(),
+                attributes,
+                new RequiredAttributes(
+                        workspace,
+                        target.run(),
+                        target.site(),
+                        candidate.target().key()));
     }
 
     /** Returns the local faults for the handler's run at {@code destination}. */

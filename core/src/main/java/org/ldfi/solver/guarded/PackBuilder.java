@@ -109,7 +109,9 @@ final class PackBuilder {
     private long countJoinable(int classIndex, List<MovableWitness> witnesses) {
         packRun = workspace.predictRun(classIndex);
         reached.replaceRun(packRun);
-        return witnesses.stream().filter(witness -> matchesRun(witness, classIndex)).count();
+        return witnesses.stream()
+                .filter(witness -> matchesRun(witness, classIndex))
+                .count();
     }
 
     /** Returns whether the selected run, which is one of {@code classIndex}, has the attributes that {@code witness} needs in some run of its handlers. */
@@ -141,7 +143,8 @@ final class PackBuilder {
     boolean joinPack(Pack pack, MovableWitness witness, boolean movesWitness) {
         Candidate candidate = witness.candidate();
         List<IntList> variants = new ArrayList<>();
-        if (reached.reachesHandler(candidate.anchor()) && (witness.attributes().matchesClass(pack.classIndex) || !matchesRun(witness, pack.classIndex))) {
+        if (reached.reachesHandler(candidate.anchor())
+                && (witness.attributes().matchesClass(pack.classIndex) || !matchesRun(witness, pack.classIndex))) {
             variants.add(candidate.faults());
         }
         boolean isLocal = witness.localFaults().size() == candidate.faults().size();

@@ -284,9 +284,11 @@ final class Packer {
         Int2LongMap countsByClass = new Int2LongLinkedOpenHashMap();
         random.ints(Math.min(SAMPLED_CLASS_COUNT, 2L * classCount), 0, classCount)
                 .filter(seed.attributes()::matchesClass)
-                .forEach(classIndex -> countsByClass.computeIfAbsent(classIndex, absent -> others.stream()
-                        .filter(witness -> witness.attributes().matchesClass(classIndex))
-                        .count()));
+                .forEach(classIndex -> countsByClass.computeIfAbsent(
+                        classIndex,
+                        absent -> others.stream()
+                                .filter(witness -> witness.attributes().matchesClass(classIndex))
+                                .count()));
         IntList classes = new IntArrayList(countsByClass.keySet());
         classes.sort(IntComparator.comparingLong(classIndex -> -countsByClass.get(classIndex)));
         return classes.subList(0, Math.min(TRIED_CLASS_COUNT, classes.size()));
@@ -297,22 +299,32 @@ final class Packer {
         // A round does not wait for a slow pack, so the quick witnesses are kept out of it.
         long minDurationMs =
                 builder.getDurationMs() > maxDurationMs + RoundRuns.MAX_STRAGGLER_DELAY_MS ? maxDurationMs : 0;
-        Predicate<MovableWitness> isEligible = witness -> witness.candidate().followsRequest() == pack.seed.followsRequest()
-                && witness.durationMs() >= minDurationMs;
+        Predicate<MovableWitness> isEligible =
+                witness -> witness.candidate().followsRequest() == pack.seed.followsRequest()
+                        && witness.durationMs() >= minDurationMs;
         Predicate<MovableWitness> matchesRun = witness -> builder.matchesRun(witness, pack.classIndex);
         joinWitnesses(pack, isEligible.and(matchesRun), maxJoinCount, MAX_REJECTIONS);
         if (maxJoinCount == Long.MAX_VALUE) {
-            joinWitnesses(pack, isEligible.and(matchesRun.negate()), maxJoinCount, Math.min(MAX_REJECTIONS, builder.getRejectionCount() + MAX_UNLIKELY_REJECTIONS));
+            joinWitnesses(
+                    pack,
+                    isEligible.and(matchesRun.negate()),
+                    maxJoinCount,
+                    Math.min(MAX_REJECTIONS, builder.getRejectionCount() + MAX_UNLIKELY_REJECTIONS));
         }
     }
 
     /** The next pack begins with the witnesses that this one has not tried. */
-    private void joinWitnesses(Pack pack, Predicate<MovableWitness> isSelected, long maxJoinCount, int maxRejectionCount) {
+    private void joinWitnesses(
+            Pack pack, Predicate<MovableWitness> isSelected, long maxJoinCount, int maxRejectionCount) {
         int joinCount = 0;
         int index = 0;
-        for (; index < joiners.size() && joinCount < maxJoinCount && builder.getRejectionCount() < maxRejectionCount; index++) {
+        for (;
+                index < joiners.size() && joinCount < maxJoinCount && builder.getRejectionCount() < maxRejectionCount;
+                index++) {
             MovableWitness witness = joiners.get(index);
-            if (isOpen(witness) && isSelected.test(witness) && builder.joinPack(pack, witness, maxJoinCount == Long.MAX_VALUE)) {
+            if (isOpen(witness)
+                    && isSelected.test(witness)
+                    && builder.joinPack(pack, witness, maxJoinCount == Long.MAX_VALUE)) {
                 joinCount++;
             }
         }

@@ -72,7 +72,10 @@ final class RetrySpeculation {
         long timeoutMs = attempt.rpc().kind.timeoutMs();
         long costMs = timeoutMs > MAX_TIMEOUT_MS ? timeoutMs : 0;
         for (int number = attemptNumber + 1;
-                number <= size && attempt.mayHaveSuccessor(prefix + number) && costMs <= spareMs && !handlerRuns.hasAttempt(caller.handler(), prefix + number);
+                number <= size
+                        && attempt.mayHaveSuccessor(prefix + number)
+                        && costMs <= spareMs
+                        && !handlerRuns.hasAttempt(caller.handler(), prefix + number);
                 number++) {
             Fault fault = new Fault(FaultKind.DROP_REQUEST, (path.isEmpty() ? "" : path + "/") + prefix + number);
             if (isInScope.test(fault) && faults.add(fault)) {
