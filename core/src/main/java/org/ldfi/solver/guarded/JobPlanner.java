@@ -65,6 +65,9 @@ final class JobPlanner {
     /** Each part repeats the bounds of the whole graph, and packs only its own witnesses. */
     private static final int FEW_RULE_PARTS = 8;
 
+    /** If the last wave was too small for its packs, denser ones save more than a quick plan does; journal/packs-by-attributes.md. */
+    private static final int DENSE_RULE_PARTS = 4;
+
     private static final int MANY_RULE_PARTS = 23;
     private static final int STATES_PER_PART = 1000;
     private static final int LARGE_STATE_COUNT = 100_000;
@@ -82,14 +85,17 @@ final class JobPlanner {
 
     private static final int PROBED_TRIAL_DIVISOR = 4;
 
+    /** In a wave without probes, the trial takes about a second of its jobs, and the listings that would replace it several times as long. */
+    private static final int WAVE_TRIAL_MULTIPLIER = 2;
+
     /** In a wave, the work of a finished search includes that of its many parts' plans and packs. */
     private static final double WAVE_TRIAL_FACTOR = 1.5;
 
     /** Where the plans alone cost this share of the trial, the searches would fail it, and a wave would have waited for that. */
-    private static final double PLAN_TRIAL_FACTOR = 0.4;
+    private static final double PLAN_TRIAL_FACTOR = 0.25;
 
-    /** About a CPU second. */
-    private static final long MIN_COSTLY_GATHER_WORK = 5_000_000;
+    /** About half a CPU second for each of {@link #FEW_RULE_PARTS}. */
+    private static final long MIN_COSTLY_GATHER_WORK = 20_000_000;
 
     /** Past either, gathering for all sizes at once holds up the smaller ones for too long. */
     private static final long MAX_JOINT_GATHER_WORK = 200_000_000;
@@ -449,7 +455,10 @@ final class JobPlanner {
     /** Without probes, most hypotheses behind counters are out of reach, and the bounds may be too slow to show it. */
     private void limitSearches(Job.Builder template) {
         // What probes miss is rarely within easy reach of the bounds, and no experiment runs beside that search.
-        template.setMaxTrialWork(shouldProbe() ? MAX_TRIAL_WORK / PROBED_TRIAL_DIVISOR : MAX_TRIAL_WORK);
+        template.setMaxTrialWork(
+                shouldProbe()
+                        ? MAX_TRIAL_WORK / PROBED_TRIAL_DIVISOR
+                        : MAX_TRIAL_WORK * (isWave() ? WAVE_TRIAL_MULTIPLIER : 1));
         if (!shouldProbe()) {
             template.setWorkLimit(template.getWorkLimit()
                     * (isRoundExpensive() && template.getKind() == JobKind.GATHER ? SLOW_WORK_FACTOR : 1));
@@ -465,6 +474,9 @@ final class JobPlanner {
         int maxCount = gathersBySize || delaysWave || store.getStateCount() > LARGE_STATE_COUNT
                 ? MANY_RULE_PARTS
                 : FEW_RULE_PARTS;
+        if (isWave() && lastDeferredCount > context.getWorkerShare() / 4) {
+            maxCount = DENSE_RULE_PARTS;
+        }
         if (waveSize == Integer.MAX_VALUE && isRoundExpensive() && shouldPack()) {
             maxCount = Math.min(maxCount, Math.max(1, countSlowPacks() / MIN_SLOW_PACKS_PER_PART));
         }

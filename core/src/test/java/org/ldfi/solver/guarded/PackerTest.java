@@ -67,7 +67,8 @@ class PackerTest {
 
         JobAnswer answer = planPacks(1);
 
-        assertThat(answer.getRunsList()).anyMatch(run -> run.getFaultsCount() >= FLAG_COUNT);
+        // The first witness also claims the join's result after one timeout, so it runs alone.
+        assertThat(answer.getRunsList()).anyMatch(run -> run.getFaultsCount() >= FLAG_COUNT - 1);
     }
 
     @Test
