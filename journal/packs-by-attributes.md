@@ -40,6 +40,6 @@ in place of 22 to 34. That first made it fail the trial of the bounds, and the l
 
 ## What stands in the way
 
-- first-night-regional has about 15,000 routes within three faults, and a run that takes at most 18 s longer shows 30 to 45 of them. Its last witnesses abort the request, so they exclude each other.
+- first-night-regional has about 13,000 planned witnesses within three faults, and a run that takes at most 18 s longer shows 30 to 45 of them. Its last witnesses probably abort the request, and so exclude each other; that was not counted.
 - Several hundred witnesses beyond three faults stay for three more rounds on most meshes, at one or two in a pack.
 - The largest meshes then wait for the listing and the enumeration of size 3, which are solver time.

@@ -40,7 +40,7 @@ public final class SuccessorGuesser {
     /** By {@link Rule#index}, the union of the {@link Rule#rpcNameMask}s of the analogous rules. */
     private final long[] rpcNameMasks;
 
-    /** By two indexes into {@link #failures}: how many more attempts are retried after both or after neither, than after only the second. */
+    /** By two indexes into {@link #failures}: how many more attempts are retried after both than after only the second. */
     private final int[][] retryBalances;
 
     private boolean hasBranch;
