@@ -46,6 +46,17 @@ public final class FamilySearch {
     /** An undecided family takes further analyses, so its sets are enumerated if that costs less than this many. */
     private static final double ANALYSES_PER_ENUMERATION = 5;
 
+    /** Where the analyses decide less than this share of their families, that number grows in proportion, up to {@link #MAX_ENUMERATION_WORK}. */
+    private static final double USUAL_DECIDED_SHARE = 0.15;
+
+    private static final double MIN_DECIDED_SHARE = 0.02;
+
+    /** In ints: about a CPU second. */
+    private static final double MAX_ENUMERATION_WORK = 30e6;
+
+    /** The weight of each visit in the moving average of that share. */
+    private static final double DECIDED_WEIGHT = 0.05;
+
     /** The weight of each visit in the moving average of their work. */
     private static final double ANALYSIS_WEIGHT = 0.25;
 
@@ -74,6 +85,7 @@ public final class FamilySearch {
     /** The moving averages of the work of a visit, for families without an open pool and for those with one. */
     private final double[] analysisWorks = new double[2];
 
+    private double decidedShare = USUAL_DECIDED_SHARE;
     private boolean usesLanes;
 
     public FamilySearch(Program program, WorkMeter meter) {
@@ -190,6 +202,7 @@ public final class FamilySearch {
         if (graph.getAllocatedSize() > startSize) {
             int kind = family.hasOpenPool() ? 1 : 0;
             analysisWorks[kind] += ANALYSIS_WEIGHT * (graph.getAllocatedSize() - startSize - analysisWorks[kind]);
+            decidedShare += DECIDED_WEIGHT * ((parts.isEmpty() ? 1 : 0) - decidedShare);
         }
         visit.failingClasses.forEach((cause, classes) -> reportProducts(family, classes, cause, listener));
         deferClasses(family, ClassSets.unite(visit.deferredClasses, visit.undecidedClasses));
@@ -201,15 +214,18 @@ public final class FamilySearch {
                 listener.deriveSet(set, visit.undecidedClasses);
             }
         }
-        return parts;
+        return usesLanes && parts.size() > 1
+                ? ReachDivider.refineDivision(enumerator, family.factors(), parts)
+                : parts;
     }
 
     /** Returns false if an analysis would probably be quicker. */
     private boolean enumerateSets(Family family, Listener listener) {
+        double analysisCount = ANALYSES_PER_ENUMERATION * Math.max(1, USUAL_DECIDED_SHARE / Math.max(MIN_DECIDED_SHARE, decidedShare));
         SetEnumerator.Result result = enumerator.enumerateSets(
                 family,
                 analyzer.seeksHypotheses,
-                ANALYSES_PER_ENUMERATION * analysisWorks[family.hasOpenPool() ? 1 : 0]);
+                Math.min(MAX_ENUMERATION_WORK, analysisCount * analysisWorks[family.hasOpenPool() ? 1 : 0]));
         if (result == null) {
             return false;
         }

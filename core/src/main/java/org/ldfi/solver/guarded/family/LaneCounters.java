@@ -3,6 +3,7 @@ package org.ldfi.solver.guarded.family;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -86,6 +87,14 @@ final class LaneCounters {
     private void setCrossing(int threshold, Crossing crossing) {
         crossings[threshold] = crossing;
         Bits.set(reachedThresholds, threshold, !crossing.lanes.isEmpty());
+    }
+
+    /** Returns whether some lane reaches a threshold of the target that is not that of a final test or of a test for zero. */
+    boolean reachesHandlerThreshold() {
+        return BitSet.valueOf(reachedThresholds).stream()
+                .filter(index -> index < program.targetThresholdCount)
+                .mapToObj(program.thresholds::get)
+                .anyMatch(threshold -> !threshold.isFinal() && threshold.atLeast() > 1);
     }
 
     /** Returns a bit set with {@code threshold} alone. */

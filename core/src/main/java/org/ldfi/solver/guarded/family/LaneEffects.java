@@ -15,6 +15,8 @@ import org.ldfi.solver.guarded.family.Program.Node;
  * results, durations and additions. So two sets of path faults with one hash pass alike, beside the same shared faults. One thread uses an instance.
  */
 final class LaneEffects {
+    private static final int MAX_EFFECT_COUNT = 1 << 15;
+
     /** @param isSelfContained whether the faults are in attempts that test no counter and reach no hypothesis */
     private record Effect(long hash, boolean isSelfContained) {}
 
@@ -22,6 +24,9 @@ final class LaneEffects {
 
     /** By the id of a handler, its attempts by their names. */
     private final Int2ObjectMap<Int2ObjectMap<List<Node>>> attemptsByHandler = new Int2ObjectOpenHashMap<>();
+
+    /** Each fault occurs in many sets. A run without a counter test does not depend on the crossings, so neither does an effect. */
+    private final LaneCache<Effect> effectsByFault = new LaneCache<>(MAX_EFFECT_COUNT);
 
     LaneEffects(LaneEvaluator evaluator) {
         this.evaluator = evaluator;
@@ -48,6 +53,19 @@ final class LaneEffects {
 
     /** The hash is 0 if {@code faults} change nothing. */
     private Effect findAttemptEffect(Node attempt, FaultTrie faults) {
+        if (faults.size > 1) {
+            return computeAttemptEffect(attempt, faults);
+        }
+        long key = Keys.combine(evaluator.hashSharedInputs(attempt), faults.hash);
+        Effect effect = effectsByFault.get(key);
+        if (effect == null) {
+            effect = computeAttemptEffect(attempt, faults);
+            effectsByFault.put(key, effect);
+        }
+        return effect;
+    }
+
+    private Effect computeAttemptEffect(Node attempt, FaultTrie faults) {
         Effect inner = findHandlerEffect(attempt.children()[0], faults);
         if (inner.hash == 0 && faults.bits == 0) {
             return inner;

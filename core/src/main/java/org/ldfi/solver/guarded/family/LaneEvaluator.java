@@ -140,10 +140,14 @@ final class LaneEvaluator {
         return test;
     }
 
+    /** Covers the shape of {@code node}, and the shared faults that hit it. */
+    long hashSharedInputs(Node node) {
+        return HashCommon.murmurHash3(node.shape().hash + sharedFaults.hashFaults(node));
+    }
+
     private LaneRun deriveSpan(Node node, FaultTrie faults, LaneTimes start) {
         Shape shape = node.shape();
-        long key = HashCommon.murmurHash3(shape.hash + sharedFaults.hashFaults(node))
-                + faults.hashChildren(shape.nameMask);
+        long key = hashSharedInputs(node) + faults.hashChildren(shape.nameMask);
         LaneCrashes outer = crashes;
         key += outer == null || shape.kind == Shape.Kind.RPC ? 0 : outer.hashInputs(faults);
         for (int length = 1; ; length++) {

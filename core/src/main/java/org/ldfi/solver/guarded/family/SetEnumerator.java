@@ -81,6 +81,41 @@ final class SetEnumerator {
         }
     }
 
+    /**
+     * Returns for each factor of {@code family} the faults that the run of its fixed factors reaches, or null unless that run reaches a threshold
+     * which handlers test.
+     */
+    @Nullable
+    List<FaultTrie> findReachedFactors(Family family) {
+        if (!isSupported || family.hasOpenPool() || hasPoolOfInstances(family)) {
+            return null;
+        }
+        LaneMask lanes = LaneMask.ofClasses(family.classes(), evaluator.arrays.laneCount);
+        try {
+            LaneRun run = deriveRun(listFirstPrefix(family.factors()), lanes);
+            return evaluator.counters.reachesHandlerThreshold()
+                    ? family.factors().stream()
+                            .map(factor ->
+                                    factor.isFixed() ? factor.faults() : findReachedFaults(run, factor.faults(), lanes))
+                            .toList()
+                    : null;
+        } catch (LaneTimes.UnsupportedRunException exception) {
+            isSupported = false;
+            return null;
+        }
+    }
+
+    /** Returns the first faults of each factor that is no open region. */
+    private static List<FaultTrie> listFirstPrefix(List<Factor> factors) {
+        List<FaultTrie> chosen = new ArrayList<>();
+        for (Factor factor : factors) {
+            if (!isOpenRegion(factor)) {
+                chosen.addAll(factor.faults().listSingletons().subList(0, factor.count()));
+            }
+        }
+        return chosen;
+    }
+
     private boolean hasPoolOfInstances(Family family) {
         return family.factors().stream().anyMatch(factor -> program.sharedFaults.holdsInstances(factor.faults()));
     }
@@ -95,13 +130,7 @@ final class SetEnumerator {
             return false;
         }
         if (!budget.allowsSets(countSets(factors, faults -> faults.size))) {
-            List<FaultTrie> chosen = new ArrayList<>();
-            for (Factor factor : factors) {
-                if (!isOpenRegion(factor)) {
-                    chosen.addAll(factor.faults().listSingletons().subList(0, factor.count()));
-                }
-            }
-            LaneRun run = deriveRun(chosen, lanes);
+            LaneRun run = deriveRun(listFirstPrefix(factors), lanes);
             double maxCount = budget.getMaxSetCount();
             if (!budget.allowsSets(countSets(
                     factors,

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -44,7 +45,27 @@ class FamilyOracleTest {
                       - {increment: writes, when: {counter: writes, below: 1}}
             """;
 
+    /** Each run reaches the threshold of the budget, and most failing sets have faults below retries. */
+    private static final String EXHAUSTED_BUDGET_MESH = """
+            version: 1
+            entry: {call: front.get}
+            services:
+              store: {replicas: 2, endpoints: {get: {}}}
+              cart: {replicas: 2, endpoints: {get: {steps: [{call: store.get, timeout_ms: 20, attempts: 2}]}}}
+              front:
+                endpoints:
+                  get:
+                    steps:
+                      - {increment: tokens}
+                      - {increment: tokens}
+                      - {call: cart.get, timeout_ms: 100, attempts: 2}
+                      - {call: store.get, timeout_ms: 20, attempts: 3, when: {counter: tokens, below: 2}}
+                      - {call: store.get, name: audit, timeout_ms: 20, attempts: 3}
+            """;
+
     private record FailingSet(FaultSet faults, int classIndex) {}
+
+    private int changedDivisionCount;
 
     @Test
     void oneAnalysisRulesOutTiesWhoseTimesInterleave() throws InterruptedException {
@@ -63,9 +84,20 @@ class FamilyOracleTest {
 
     @Test
     void rangesAndLanesListTheSameSetsOfMeshesWithTiedWrites() throws InterruptedException {
+        compareSearches(seed -> DifferentialCase.generateWriteCase(seed).mesh());
+    }
+
+    @Test
+    void rangesAndLanesListTheSameSetsBesideAReachedThreshold() throws InterruptedException {
+        compareSearches(seed -> MeshFile.parse(EXHAUSTED_BUDGET_MESH, "test mesh"));
+
+        assertThat(changedDivisionCount).isPositive();
+    }
+
+    private void compareSearches(LongFunction<Mesh> generator) throws InterruptedException {
         int largestSetCount = 0;
         for (long seed = 0; seed < CASE_COUNT; seed++) {
-            Mesh mesh = DifferentialCase.generateWriteCase(seed).mesh();
+            Mesh mesh = generator.apply(seed);
             Program program = Programs.compileLastVersion(mesh, MAX_FAULTS);
             KnownSets.Builder known = new KnownSets.Builder(program);
             for (int size = 1; size <= MAX_FAULTS; size++) {
@@ -86,7 +118,7 @@ class FamilyOracleTest {
     }
 
     /** Divides the families at random first, so that they have several regions. */
-    private static Set<FailingSet> listWithLanes(Program program, int size, KnownSets known, SplittableRandom random) {
+    private Set<FailingSet> listWithLanes(Program program, int size, KnownSets known, SplittableRandom random) {
         Set<FailingSet> sets = new HashSet<>();
         SetEnumerator enumerator = new SetEnumerator(program, GRAPH_SIZE);
         Deque<Family> stack = new ArrayDeque<>();
@@ -95,13 +127,17 @@ class FamilyOracleTest {
                         .withConflicts(known.products)));
         while (!stack.isEmpty()) {
             Family family = stack.pop();
-            FaultTrie last = family.factors().get(family.factors().size() - 1).faults();
+            int index = random.nextInt(family.factors().size());
+            Family.Factor factor = family.factors().get(index);
             if (family.isEmpty()) {
                 continue;
             } else if (!family.conflicts().isEmpty()) {
                 stack.addAll(ConflictResolver.resolveConflicts(family));
-            } else if (last.size > 1 && random.nextInt(3) == 0) {
-                stack.addAll(family.splitFactor(family.factors().size() - 1, last.findHalf()));
+            } else if (!factor.isFixed() && factor.faults().size > 1 && (factor.isPool() || random.nextInt(5) < 2)) {
+                List<Family> parts = family.splitFactor(index, factor.faults().findHalf());
+                List<Family> refined = ReachDivider.refineDivision(enumerator, family.factors(), parts);
+                changedDivisionCount += refined.equals(parts) ? 0 : 1;
+                stack.addAll(refined);
             } else {
                 for (SetEnumerator.Product product : enumerator
                         .enumerateSets(family, false, Double.MAX_VALUE)
