@@ -29,7 +29,7 @@ once, whereas a flat run of steps reveals its histories one prefix after another
   the reports follow plain results down the tree. So a rule set that names dozens of steps is still expensive.
 - **Telemetry steps are a binary tree, not a group.** Which export failed decides which spans are lost and the root's result, so
   the parent does not depend on the multiset alone. A group would break the protocol's promise.
-- **The final counter tests stop at the first violation**, which gives n + 1 histories for n bounds.
+- **The final counter tests stopped at the first violation**, which gave n + 1 histories for n bounds. That hid further defects, so all are now tested; see [guarded writes](guarded-writes.md).
 - **Attempts began as siblings**, to match the protocol's example. That was the wrong guess for calls with three or more attempts,
   whose failure histories multiply; these now nest each attempt in a span that ends with `retry`.
 

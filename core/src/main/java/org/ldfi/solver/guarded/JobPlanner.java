@@ -111,9 +111,6 @@ final class JobPlanner {
     /** How much more a listing costs than that of the size before. */
     private static final long LISTING_GROWTH = 20;
 
-    /** The hypotheses of one family search. Each search repeats the divisions that all need; journal/witness-search.md. */
-    private static final int MAX_GROUP_SIZE = 64;
-
     private final SearchOptions options;
     private final StrategyContext context;
     private final LineageStore store;
@@ -409,7 +406,6 @@ final class JobPlanner {
             template.setKind(JobKind.GATHER)
                     .setEnumerates(true)
                     .setListsSets(true)
-                    .setMaxGroupSize(MAX_GROUP_SIZE)
                     .addAllWitnessedKeys(listing.witnessedKeys())
                     .setKnowsSmallerSets(listing.isNextSize() && listing.size() > 0 && listing.previous() == null);
             if (shouldPack()) {

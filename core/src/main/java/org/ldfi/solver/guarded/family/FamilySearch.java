@@ -214,14 +214,13 @@ public final class FamilySearch {
                 listener.deriveSet(set, visit.undecidedClasses);
             }
         }
-        return usesLanes && parts.size() > 1
-                ? ReachDivider.refineDivision(enumerator, family.factors(), parts)
-                : parts;
+        return usesLanes && parts.size() > 1 ? ReachDivider.refineDivision(enumerator, family.factors(), parts) : parts;
     }
 
     /** Returns false if an analysis would probably be quicker. */
     private boolean enumerateSets(Family family, Listener listener) {
-        double analysisCount = ANALYSES_PER_ENUMERATION * Math.max(1, USUAL_DECIDED_SHARE / Math.max(MIN_DECIDED_SHARE, decidedShare));
+        double analysisCount =
+                ANALYSES_PER_ENUMERATION * Math.max(1, USUAL_DECIDED_SHARE / Math.max(MIN_DECIDED_SHARE, decidedShare));
         SetEnumerator.Result result = enumerator.enumerateSets(
                 family,
                 analyzer.seeksHypotheses,
