@@ -57,6 +57,36 @@ With at most 16 thresholds, the passes now go on to a cover. Single runs on a lo
 
 So with lanes a cover neither gains nor loses much up to 15 thresholds, and at 24 it costs over three times the work. Programs with more than 16 are searched as before.
 
+## Many windows open without their times
+
+With a breaker on every call, the summaries that give each window its earliest time took 44% of size 2 on istio-layered and 43% on linkedin-parseq. The evaluations took 8% and 17%.
+Those times decide little. A large region holds a drop that delays any test past the earliest addition of some other run.
+
+So a family with several attempts and more than four windows now opens every threshold that `MaxCounts` reaches, with the window that the family has inherited. That window holds for
+all its sets, so the argument of `analyzeFromNoWindow` is unchanged. `OrderCheck` still compares each test that the goal needs with the additions of the same run. Single sets, families with
+few windows and programs with at most 16 thresholds keep their times. The limit of 24 new windows in a pass is gone, since opening one now costs nothing.
+
+Single runs on recorded lineages, on a loaded machine whose CPU times varied by a factor of two. Work is in millions of units. Each pair gave one checksum of sets, classes and causes.
+
+| case | with times | without |
+| --- | --- | --- |
+| istio-layered, size 2 | 129, in 53 CPU s | 61, in 28 CPU s |
+| The same, size 3: one busy crash, one of 18 drops, and any drop | 22 | 13 |
+| linkedin-parseq, size 2. The second figure also has the lanes' limit of 5 analyses, for 1.5. | 414, in 141 CPU s | 184, in 102 CPU s |
+| linkedin-parseq at two fifths of its services, size 2 | 35 | 35 |
+| finagle-hydration, size 2, and size 3 with one given crash | 12.5 and 10.7 | 12.1 and 8.7 |
+
+`ManyBreakersTest` compares meshes of 21 breakers with the oracle. It fails if the reached thresholds are not opened.
+
+| option that failed | result |
+| --- | --- |
+| Times for up to 16 windows | istio-layered 65 for 61; the reduced linkedin-parseq 31 for 35. |
+| Opening a window only if enough additions can precede a test in the order of the spans, so that a call's own failures do not count | 40% fewer analyses on the reduced linkedin-parseq. Its vectors hold every tested counter, so the work rose: 43 for 35 there, 82 for 61 on istio-layered, and 261 for 184 on linkedin-parseq. A lower limit for the lanes made it worse. |
+| Analyzing the sample class before all classes | 12.6 for 12.9. The analysis of all classes is mostly cached. |
+
+Beside a busy crash of istio-layered, the windows still grow from pass to pass, as in 5, 6, 19 and 64: an open breaker may reject a call in any run, and that failure opens the breakers above it. Half of
+the divisions that follow have no lead, and halve their region.
+
 ## What stands in the way
 
 **aws-cells does not finish size 3.** About 12 of its 657 crashes leave a required call to win or lose a race for the last tokens of a budget. Beside such a crash nearly every

@@ -28,6 +28,9 @@ final class CounterRepair {
     private static final int ADDITION_WITNESS_PATHS_PER_STEP = 4;
     private static final int MAX_REMOVALS_PER_STEP = 2;
 
+    /** A step usually gains one addition, so a test that lacks more is left to the searches; journal/work-meter.md. */
+    private static final int MAX_MISSING_ADDITIONS = 32;
+
     /**
      * A fault set whose run contradicts an assumption.
      *
@@ -158,7 +161,7 @@ final class CounterRepair {
                     .flatMap(addition -> Stream.iterate(
                             addition.site(), site -> !site.contains(contradicting.site()), Site::getParent))
                     .forEach(site -> moves.add(IntList.of(site.getFault(Site.REQUEST))));
-        } else {
+        } else if (test.atLeast - additions.size() <= MAX_MISSING_ADDITIONS) {
             plannedAdditions.apply(test.counter).stream()
                     .filter(addition -> addition.timeMs() < beforeMs)
                     .map(TimedPlan::faults)

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.ldfi.differential.OptionsBuilder;
@@ -35,6 +36,7 @@ import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.StrategyContext;
 import org.ldfi.solver.Task;
 import org.ldfi.solver.diagram.DiagramCodec;
+import org.ldfi.solver.guarded.proto.FamilyMessage;
 import org.ldfi.solver.guarded.proto.Job;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 import org.ldfi.solver.guarded.proto.JobKind;
@@ -81,6 +83,37 @@ class JobBatchTest {
         assertThat(expected.isEmpty() || context.jobs.size() > 1)
                 .as("the search was divided")
                 .isTrue();
+    }
+
+    @Test
+    void costlyListingEndsEarlyOnlyIfItCannotProveItsSize() {
+        Job proof = Job.newBuilder()
+                .setKind(JobKind.GATHER)
+                .setSize(2)
+                .setEnumerates(true)
+                .setListsSets(true)
+                .build();
+        Job ahead = proof.toBuilder().addWitnessedKeys(7).build();
+
+        assertThat(isFinishedAfterFirstJob(ahead, 1_000_000L)).isFalse();
+        assertThat(isFinishedAfterFirstJob(ahead, 100_000_000_000L)).isTrue();
+        assertThat(isFinishedAfterFirstJob(proof, 100_000_000_000L)).isFalse();
+    }
+
+    /** The first job reports {@code workCount}, and leaves a subproblem of the family search. */
+    private static boolean isFinishedAfterFirstJob(Job template, long workCount) {
+        SearchOptions options =
+                new OptionsBuilder(HostileMeshGenerator.generateMesh(1).requests(), 3).build();
+        JobBatch batch =
+                new JobBatch(new RecordingContext(new Search(options, Search.UNLIMITED_EXPERIMENTS)), 2, template, 1);
+        batch.acceptAnswer(
+                0,
+                JobAnswer.newBuilder()
+                        .setWorkCount(workCount)
+                        .setHasSmallerUndeterminedSet(true)
+                        .addSubproblems(FamilySolver.createSubproblem(0, List.of(FamilyMessage.getDefaultInstance())))
+                        .build());
+        return batch.isFinished();
     }
 
     /** Without probes, each delta is a version of the lineage unless it holds failing sets. */
