@@ -34,11 +34,14 @@ Every request that tests a recovery, in any mode, goes through one loop, `Sandbo
 
 Virtual time of the simulation's correct `NO_FALLBACK` system, with five single faults on one copy:
 
-| window | call timeout | before | with 29 requests in every burst | now |
+| window | call timeout | before | first version | now |
 | --- | --- | --- | --- | --- |
 | 2 s | 0.5 s | 109 s | 152 s | 130 s |
-| 35 s | 0.5 s | 803 s | 845 s | 845 s |
-| 35 s | 2 s | 786 s | 916 s | 916 s |
+| 35 s | 0.5 s | 803 s | 845 s | 849 s |
+| 35 s | 2 s | 786 s | 916 s | 919 s |
+
+With a window under 10 s, a crash gets only `REPEATED` and no burst: the burst was 20 s of the
+121 s of a campaign on a Redis queue, which had taken 82 s before.
 
 A failure that needs several faulted requests takes 65 s to count, in each of up to three experiments. Each start of a system with NATS waits 3 s.
 
@@ -47,10 +50,18 @@ A failure that needs several faulted requests takes 65 s to count, in each of up
 - The first control for expired state was the held watch without faults. The simulation then gave false findings for dropped calls, at lifetimes of 2 s and 11 s with a window of 10 s:
   a run with a timeout also outlasts its control. The control now has the failed check's age since its request began.
 - A failure after a restart first needed `repeats` runs of one window each, in each of three experiments. The reproduction with Redis then ran out of its budget on a busy machine.
-- An independent model tester found eight [defects of the first version](bugs/first-recovery-check.md), five of them false findings.
+- An independent model tester found nine [defects of the first version](bugs/first-recovery-check.md), five of them false findings.
 
 ## Tests that changed
 
 - `PassEvidenceIT.withMayFailTheNextRequestMayFailCleanly` required the false pass, and now requires the finding.
 - The simulation's correct `LATCHED_BREAKER` answered 500 while its breaker was open under a lasting crash, which is now a defect. It serves its fallback instead.
   `RecoverySimulationTest` has the twin that answers with an accepted 503.
+
+## Not attempted
+
+- **An accepted finding covers a leak under the same faults** (two expected failures of `CombinedFailuresIT`). It needs a burst for every failing set, which delays each finding by up to 3 minutes.
+- **A cursor without a digit.** A sound rule would look for the value in the poll's previous response, which `StandingCalls` does not get.
+- **The cold run has no repeats or window**, and **commands during a check through a proxy get no faults.** Each needs a further window for every passing set.
+- **A rare ping, or a message that resembles a poll,** has the bytes of background traffic.
+- The intermittent failure of `LaterRequestsIT.aCallThatOnlyFollowsIdleTimeGetsItsFault` did not recur: its four cases passed on three overloaded cores.

@@ -1,6 +1,6 @@
 # Defects of the first check of recovery
 
-An independent model tester found the first eight, and `PassEvidenceIT` the last. The tests are in `RecoverySimulationTest` unless a class is named.
+An independent model tester found the first nine, and `PassEvidenceIT` the last. The tests are in `RecoverySimulationTest` unless a class is named.
 
 | symptom | cause | fix | test |
 | --- | --- | --- | --- |
@@ -11,4 +11,5 @@ An independent model tester found the first eight, and `PassEvidenceIT` the last
 | False finding: a check counted the outbox since `reset`. | Requests without faults queue nothing, so `reset` seemed optional. | A check that fails for an unused run id, but not on a new system, is disregarded in such a state. | `aCheckThatReliesOnTheResetIsNoFinding` |
 | False finding: a check over all orders failed after the restart. | `${run_id}` in the request was taken as proof of a keyed check. | The same | `aCheckCountsAfterARestartOnlyIfItReadsItsOwnRun` |
 | Two false findings: a quota ran out, or a session expired, during the wait for a breaker. | The control had neither the requests nor the time of that wait. | It sends as many requests. It waits as long if the failure changed meanwhile; always waiting would double the time of each such finding. | `whatTheWaitForABreakerSpendsIsNoFinding` |
+| False pass: a wrong body after the restart. | Without `${run_id}` the check was ignored. | It is disregarded only if it also fails with a response that has passed. | `aCheckOfTheResponseCountsAfterARestart` |
 | A caller's exit was reported as a failed start of its callee. | A start fails if any process exits. | The exit is reported. | `PassEvidenceIT.aCrashIsWatchedWhileItLastsAndAfterItsEnd` |

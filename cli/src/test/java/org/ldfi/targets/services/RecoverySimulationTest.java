@@ -320,6 +320,31 @@ class RecoverySimulationTest {
         }));
     }
 
+    @Test
+    void aCheckOfTheResponseCountsAfterARestart() throws TargetException {
+        SystemSpec spec = createSpec(true, 1, WINDOW);
+        int wrongStatus = 204;
+        SimulatedSystem system = new SimulatedSystem(spec, directory);
+        system.frontFactory = (owner, unused) -> new SimulatedFront(system, spec) {
+            private final RecoveringFront client = new RecoveringFront(system, spec, Defect.LOST_SCRIPT);
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                return client.handleOrder(orderId, context) == ERROR ? wrongStatus : OK;
+            }
+
+            @Override
+            boolean isViolated(String orderId) {
+                return system.checkedStatus == wrongStatus;
+            }
+        };
+
+        CampaignResult result =
+                SimulatedCampaign.runCampaign(spec.formatServicesFile().replace("${run_id}", "1"), system, directory);
+
+        assertThat(result.failuresByFault()).containsKey(Fault.parse("crash:store.0"));
+    }
+
     private static Defect chooseDefect(long seed) {
         return Defect.values()[Math.floorMod(seed, Defect.values().length)];
     }

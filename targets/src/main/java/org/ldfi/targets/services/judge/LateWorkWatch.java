@@ -137,8 +137,13 @@ final class LateWorkWatch {
                 .toList();
         // These need no window, and a failure that they show in seconds would keep several of the other watches
         // waiting.
+        boolean hasRepeatedWatch = !environment.file.timing().lateWindow().isZero()
+                && !listRepeatedWatches(attempt, plainWatches, QuiescenceCheck::hasQuickPass)
+                        .isEmpty();
         LateFailure unrecovered = chooseFailure(
-                performWatches(attempt, recoveryWatches.listWatches(plainWatches)), RunMode.UNREPAIRED, RunMode.BURST);
+                performWatches(attempt, recoveryWatches.listWatches(plainWatches, hasRepeatedWatch)),
+                RunMode.UNREPAIRED,
+                RunMode.BURST);
         if (environment.file.timing().lateWindow().isZero()
                 || (unrecovered != null && unrecovered.decision().isFailure())) {
             return unrecovered;
@@ -176,7 +181,12 @@ final class LateWorkWatch {
         if (lasting == null) {
             failures.addAll(performWatches(
                     attempt,
-                    removeWatches(listRepeatedWatches(attempt, plainWatches, delayedRuns::hasQuickRun), earlyWatches)));
+                    removeWatches(
+                            listRepeatedWatches(
+                                    attempt,
+                                    plainWatches,
+                                    watch -> watch.hasQuickPass() || delayedRuns.hasQuickRun(watch)),
+                            earlyWatches)));
             lasting = chooseFailure(failures, RunMode.REPEATED);
         }
         if (lasting != null
@@ -204,11 +214,7 @@ final class LateWorkWatch {
             ExperimentAttempt attempt, List<QuiescenceCheck> plainWatches, boolean isFirstHolder) {
         return Stream.concat(
                         listLastingWatches(attempt, plainWatches, isFirstHolder).stream(),
-                        listRepeatedWatches(
-                                attempt,
-                                plainWatches,
-                                watch -> watch.passes().stream().anyMatch(RepeatPolicy::isQuick))
-                                .stream())
+                        listRepeatedWatches(attempt, plainWatches, QuiescenceCheck::hasQuickPass).stream())
                 .toList();
     }
 

@@ -2,6 +2,7 @@ package org.ldfi.targets.services.judge;
 
 import java.util.List;
 import org.ldfi.model.FaultSet;
+import org.ldfi.targets.services.checker.RepeatPolicy;
 import org.ldfi.targets.services.history.Baseline;
 import org.ldfi.targets.services.history.Observation;
 import org.ldfi.targets.services.run.ExperimentAttempt;
@@ -20,6 +21,10 @@ record QuiescenceCheck(
         ExperimentAttempt attempt, Baseline baseline, int phase, List<Observation> passes, RunMode mode) {
     FaultSet getFaults() {
         return attempt.experiment().faults();
+    }
+
+    boolean hasQuickPass() {
+        return passes.stream().anyMatch(RepeatPolicy::isQuick);
     }
 
     QuiescenceCheck deferCheck() {

@@ -207,7 +207,7 @@ final class RecoveryCheck {
     }
 
     private QuiescenceResult acceptSeries(Series series) {
-        if (watch.mode() == RunMode.BURST) {
+        if (watch.mode().repeatsRequest()) {
             environment.addFact(new ProfileFact.BurstLength(series.results().size()));
             environment.gaps.addLimit(new ScopeLimit(
                     "consecutive-faults",

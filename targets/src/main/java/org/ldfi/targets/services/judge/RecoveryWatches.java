@@ -1,5 +1,6 @@
 package org.ldfi.targets.services.judge;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +15,9 @@ import org.ldfi.targets.services.scenario.SandboxDriver;
 
 /** Chooses the {@link RecoveryCheck}s that precede the windows of a passing experiment. Thread-safe. */
 final class RecoveryWatches {
+    /** From this window on, a burst shows the failure of a {@link RunMode#REPEATED} watch so much sooner that it precedes that watch. */
+    private static final Duration MIN_LONG_WINDOW = Duration.ofSeconds(10);
+
     private final ServiceEnvironment environment;
     /** For each request without faults and fault, the first experiment that has passed with that fault. */
     private final Map<List<Object>, Experiment> firstExperimentsByFault = new ConcurrentHashMap<>();
@@ -22,8 +26,8 @@ final class RecoveryWatches {
         this.environment = environment;
     }
 
-    /** {@code plainWatches} has the passes of one experiment, for each of their phases. */
-    List<QuiescenceCheck> listWatches(List<QuiescenceCheck> plainWatches) {
+    /** {@code plainWatches} has the passes of one experiment, for each of their phases. {@code hasRepeatedWatch} says whether a {@link RunMode#REPEATED} watch will follow. */
+    List<QuiescenceCheck> listWatches(List<QuiescenceCheck> plainWatches, boolean hasRepeatedWatch) {
         // A process that has served a request may rely on what a crashed instance has given it, such as a session.
         QuiescenceCheck watch = plainWatches.stream()
                 .max(Comparator.comparingInt(RecoveryWatches::countFiredFaults)
@@ -45,6 +49,7 @@ final class RecoveryWatches {
             watches.add(watch.withMode(RunMode.UNREPAIRED));
         }
         if (isFirst
+                && (!hasRepeatedWatch || environment.file.timing().lateWindow().compareTo(MIN_LONG_WINDOW) >= 0)
                 && environment.file.repeatCount() > 1
                 && SandboxDriver.hasRestartableState(environment.file, watch.baseline())) {
             watches.add(watch.withMode(RunMode.BURST));

@@ -203,18 +203,24 @@ public final class CheckRunner {
     }
 
     /** Returns whether {@code check}, which has failed, may have counted other requests since the latest {@code reset}. */
-    boolean mayRelyOnReset(Check check) throws IOException, InterruptedException {
-        return check.resetCount() > 0 && failsForUnusedId(check);
+    public boolean mayRelyOnReset(Check check) throws IOException, InterruptedException {
+        return check.resetCount() > 0 && failsForUnusedId(check, check.response());
     }
 
-    /** Returns whether {@code check} also fails with the id of no run. */
-    public boolean failsForUnusedId(Check check) throws IOException, InterruptedException {
+    /** Returns whether {@code check}, of a run without faults, also fails with the id of no run and a response that has passed. */
+    public boolean failsByState(Check check) throws IOException, InterruptedException {
+        return failsForUnusedId(
+                check, faultFreeResponses.getOrDefault(check.experiment().withoutFaults(), check.response()));
+    }
+
+    /** Returns whether {@code check} also fails with the id of no run, and with {@code response}. */
+    private boolean failsForUnusedId(Check check, Response response) throws IOException, InterruptedException {
         return runCommand(
                         new Check(
                                 check.sandbox(),
                                 check.experiment(),
                                 UUID.randomUUID().toString(),
-                                check.response(),
+                                response,
                                 false,
                                 check.startNanos()),
                         true)

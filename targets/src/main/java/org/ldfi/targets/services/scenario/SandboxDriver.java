@@ -224,12 +224,14 @@ public final class SandboxDriver {
                 || failure.kind() != FailureKind.CHECK
                 || failure.isFinal()
                 || environment.getProfile().findCheckScope(attempt.experiment()).isPresent()
-                || !checks.failsForUnusedId(result.check())) {
+                || !(result.run().faults().size() == 0
+                        ? checks.failsByState(result.check())
+                        : checks.mayRelyOnReset(result.check()))) {
             return;
         }
         restartInstances(true);
         RunResult control = environment.executeRun(attempt, lease, FaultSet.EMPTY, RunMode.JUDGED);
-        boolean isGlobal = control.run().failure() == null && !checks.failsForUnusedId(control.check());
+        boolean isGlobal = control.run().failure() == null && !checks.failsByState(control.check());
         environment.addFact(new ProfileFact.CheckScope(attempt.experiment().withoutFaults(), isGlobal));
         if (isGlobal) {
             environment.gaps.addLimit(
