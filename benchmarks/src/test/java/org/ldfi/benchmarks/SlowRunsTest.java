@@ -12,9 +12,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.differential.OptionsBuilder;
+import org.ldfi.differential.SimulatedCampaign;
 import org.ldfi.differential.TaskExecutor;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.emulator.Emulator;
+import org.ldfi.mesh.generator.HostileMeshGenerator;
 import org.ldfi.meshfile.MeshFile;
 import org.ldfi.model.Target;
 import org.ldfi.solver.ExperimentPrice;
@@ -78,10 +80,28 @@ class SlowRunsTest {
         new ClockedCampaign(search, new Emulator(mesh)::run, 0).runToEnd(1, nowMs -> false, execution -> {});
 
         assertThat(search.getStatus()).isEqualTo(Search.Status.COMPLETE);
-        assertThat(search.streamExperiments(0)
-                        .filter(run -> run.purpose() == Purpose.AUDIT)
-                        .flatMap(run -> run.experiment().faults().getIds().stream()))
-                .anyMatch(fault -> fault.contains("backup@1/"));
+        assertThat(listAuditedFaults(search)).anyMatch(fault -> fault.contains("backup@1/"));
+    }
+
+    /** The mesh's times are multiplied by 10,000. In some schedules another run shows first what a slow one was to show. */
+    @Test
+    void slowRunThatEndsDuringThePlanningAndAddsNothingKeepsTheGuardedSearch() {
+        String text = MeshFile.formatJson(HostileMeshGenerator.generateMesh(97));
+        Mesh mesh = MeshFile.parse(text.replaceAll("(_ms\" ?: ?[1-9][0-9]{0,3})\\b", "$1\\0000"), "mesh");
+        Target target = new Emulator(mesh)::run;
+        SearchOptions options = new OptionsBuilder(mesh.requests(), 2)
+                .setMode(SearchOptions.Mode.GUARDED)
+                .setPacking(SearchOptions.Packing.OFF)
+                .setAuditCount(0)
+                .setWorkerCount(16)
+                .build();
+
+        for (int scheduleSeed = 370; scheduleSeed < 400; scheduleSeed++) {
+            Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
+            new SimulatedCampaign(search, () -> target, scheduleSeed).runToEnd(unused -> {});
+
+            assertThat(search.getMode()).as("schedule %d", scheduleSeed).isEqualTo(SearchOptions.Mode.GUARDED);
+        }
     }
 
     /** The second run of a confirmation ends last, and no job ends while a run is open. */
@@ -115,6 +135,13 @@ class SlowRunsTest {
 
         // Each finding takes two runs, so these are more than one wave.
         assertThat(maxConfirmedCount).as("the findings between two jobs").isGreaterThan(WORKER_COUNT / 2);
+    }
+
+    private static List<String> listAuditedFaults(Search search) {
+        return search.streamExperiments(0)
+                .filter(run -> run.purpose() == Purpose.AUDIT)
+                .flatMap(run -> run.experiment().faults().getIds().stream())
+                .toList();
     }
 
     private static Mesh createSlowMesh(int shelfCount, int readCount) {

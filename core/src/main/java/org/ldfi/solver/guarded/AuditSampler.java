@@ -21,6 +21,7 @@ import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
 import org.ldfi.solver.PassingSets;
+import org.ldfi.solver.guarded.proto.Job;
 
 /** Samples sets that derive success, so that their runs can be compared with their derivations. */
 final class AuditSampler {
@@ -91,8 +92,11 @@ final class AuditSampler {
                 faults.faults().stream().mapToInt(fault -> Objects.requireNonNull(faultNumbers.get(fault))));
     }
 
-    /** Adds up to {@code count} distinct sets of {@code size} faults, each reached by the run of those before it. */
-    static void sampleSets(Workspace workspace, int size, int count, SplittableRandom random, AnswerBuilder answer) {
+    /** Adds up to {@code count} distinct sets of the job's size, each reached by the run of those before it. */
+    static void sampleSets(Workspace workspace, Job job, int count, SplittableRandom random, AnswerBuilder answer) {
+        int size = job.getSize();
+        // Another early audit is repeated only if its sample is short.
+        int maxDrawCount = job.getIsProvisional() ? MAX_DRAW_COUNT : 1;
         Set<IncompleteRuns.Key> sampled = new HashSet<>();
         for (IncompleteRuns.Key set :
                 PromiseAudit.chooseSets(workspace, size, Math.min(MAX_PROMISE_SET_COUNT, count / 2), random)) {
@@ -119,7 +123,7 @@ final class AuditSampler {
                 // Every other set follows its own retries and fallbacks.
                 IntList newFaults = IntArrayList.toList(reached.intStream().filter(earlierFaults::add));
                 IntList pool = tryCount % 2 == 0 || newFaults.isEmpty() ? reached : newFaults;
-                run = injectRandomFault(workspace, classIndex, pool, random);
+                run = injectRandomFault(workspace, classIndex, pool, maxDrawCount, random);
             }
             if (run.isPass() && sampled.add(new IncompleteRuns.Key(classIndex, new IntOpenHashSet(faults)))) {
                 addRun(workspace, classIndex, faults, random, answer);
@@ -130,12 +134,12 @@ final class AuditSampler {
 
     /** Returns the run with one more fault of {@code pool}. In an early audit many lead to a hypothesis, so it draws again after those. */
     private static Derivation injectRandomFault(
-            Workspace workspace, int classIndex, IntList pool, SplittableRandom random) {
+            Workspace workspace, int classIndex, IntList pool, int maxDrawCount, SplittableRandom random) {
         for (int drawCount = 1; ; drawCount++) {
             int fault = pool.getInt(random.nextInt(pool.size()));
             workspace.scenario.setInjected(fault, true);
             Derivation run = workspace.deriveRun(classIndex);
-            if (!run.undetermined || drawCount == MAX_DRAW_COUNT) {
+            if (!run.undetermined || drawCount == maxDrawCount) {
                 return run;
             }
             workspace.scenario.setInjected(fault, false);

@@ -454,7 +454,9 @@ public final class GuardedStrategy implements Strategy {
         boolean needsRuns = witnesses.getCount() > 0 && determinedSize < gatheredSize;
         boolean awaitsSlowRuns = needsRuns && runs.getAwaitedCount() == 0 && !store.hasUnpublishedResult();
         if (awaitsSlowRuns) {
-            if (slowRuns.getBackgroundRuns().isEmpty() && !context.allowInheritedRunsAgain()) {
+            if (slowRuns.getBackgroundRuns().isEmpty()
+                    && !witnesses.hasBackgroundRuns()
+                    && !context.allowInheritedRunsAgain()) {
                 fallBack("a fault set that has run cannot be derived from its own evidence");
                 return;
             }

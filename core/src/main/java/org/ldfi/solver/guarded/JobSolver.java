@@ -69,7 +69,7 @@ final class JobSolver {
             case AUDIT -> {
                 int count = (job.getSampleCount() + workspace.domain.index()) / domainCount;
                 if (!AuditSampler.listAllSets(workspace, job.getMaxListedCount() / domainCount, answer)) {
-                    AuditSampler.sampleSets(workspace, job.getSize(), count, random, answer);
+                    AuditSampler.sampleSets(workspace, job, count, random, answer);
                 }
             }
             case ENUMERATE -> {

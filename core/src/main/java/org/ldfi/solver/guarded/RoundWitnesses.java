@@ -10,6 +10,7 @@ import org.ldfi.solver.guarded.proto.ProposedRun;
 /** Counts the witnesses that one round has so far, so that its later questions need not find them again. */
 final class RoundWitnesses {
     private final LongSet hypothesisKeys = new LongLinkedOpenHashSet();
+    private final boolean hasBackgroundRuns;
     private long count;
 
     /** Those in the campaign's scope, apart from slow runs: the other work ends without them. */
@@ -19,6 +20,7 @@ final class RoundWitnesses {
 
     /** @param backgroundRuns the unfinished runs of earlier rounds */
     RoundWitnesses(Collection<ProposedRun> backgroundRuns, int maxFaults) {
+        hasBackgroundRuns = !backgroundRuns.isEmpty();
         for (ProposedRun run : backgroundRuns) {
             hypothesisKeys.addAll(run.getClaimedKeysList());
             hypothesisKeys.addAll(run.getHypothesisKeysList());
@@ -50,6 +52,11 @@ final class RoundWitnesses {
     /** Returns whether a run of the round has a witness with at most {@code size} faults. */
     boolean hasWitnessWithin(int size) {
         return smallestSize <= size;
+    }
+
+    /** Returns whether a run of an earlier round is among the witnesses. It may have ended since, with a result that adds nothing. */
+    boolean hasBackgroundRuns() {
+        return hasBackgroundRuns;
     }
 
     List<Long> listHypothesisKeys() {
