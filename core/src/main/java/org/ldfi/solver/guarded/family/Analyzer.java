@@ -158,7 +158,8 @@ final class Analyzer {
             if (pass >= MAX_PASS_COUNT) {
                 widened = bounds;
             } else if (Family.hasSeveralAttempts(factors)
-                    && Math.max(reachable.size(), windows.size() - finalCount) > maxCoverWindowCount) {
+                    && Math.max(reachable.size(), windows.size() - finalCount) > maxCoverWindowCount
+                    && !hasZeroTest(reachable)) {
                 // The times of many windows cost several evaluations, and mix too many runs to decide a test;
                 // journal/windows-from-none.md.
                 BitSet thresholds = windows.listThresholds();
@@ -172,6 +173,12 @@ final class Analyzer {
             }
             windows = widened;
         }
+    }
+
+    /** Each run reaches the threshold of an idempotent write, so only the times show that its first test is false. */
+    private boolean hasZeroTest(Windows windows) {
+        return windows.listThresholds().stream()
+                .anyMatch(index -> evaluator.program.thresholds.get(index).atLeast() == 1);
     }
 
     private Analysis evaluateOnce(List<Family.Factor> factors, Regions regions, Windows windows) {
