@@ -76,6 +76,9 @@ Single runs on recorded lineages, on a loaded machine whose CPU times varied by 
 | linkedin-parseq at two fifths of its services, size 2 | 35 | 35 |
 | finagle-hydration, size 2, and size 3 with one given crash | 12.5 and 10.7 | 12.1 and 8.7 |
 
+The first version also dropped the times of idempotent writes, which none of those measurements covered. Every run reaches such a threshold, and only the times show that its first test is false. Samples
+put the listing of size 3 on first-night-saga at 90,000 to 180,000 CPU s, against 1,600. So a pass that reaches a threshold of 1 keeps its times, and one sample then gave 850.
+
 `ManyBreakersTest` compares meshes of 21 breakers with the oracle. It fails if the reached thresholds are not opened.
 
 | option that failed | result |

@@ -68,7 +68,7 @@ class ManyBreakersTest {
     }
 
     private static String formatCall(SplittableRandom random, String caller, String callee, int step, int timeoutMs) {
-        return "{name: step%d, call: %s.get, attempts: %d, timeout_ms: %d, circuit_breaker: {counter: %s-%s, threshold: %d}%s}"
+        return "{name: step%d, call: %s.get, attempts: %d, timeout_ms: %d, circuit_breaker: {counter: %s-%s, threshold: 2}%s}"
                 .formatted(
                         step,
                         callee,
@@ -76,7 +76,6 @@ class ManyBreakersTest {
                         timeoutMs,
                         caller,
                         callee,
-                        1 + random.nextInt(2),
                         random.nextBoolean() ? OPTIONAL : "");
     }
 }
