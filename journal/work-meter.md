@@ -42,6 +42,26 @@ Three further limits were not timed alone.
 - A listing that leaves out witnessed hypotheses ends after 2,000 million units, and its round runs the witnesses that it has. On linkedin-parseq such a listing of size 2 had passed 2,800 million in round 4,
   where the proof of that size took 207 million four rounds later. Both figures are from before the listings had one goal.
 
+## Whole campaigns
+
+One run each of `RoundBenchmark`, at three faults on 200 workers. Before these changes, round 3 of size 12 waited 276 s for one job, and neither size was run to its end.
+
+| nested breakers | s | longest job | limit | how the limit was counted |
+| --- | --- | --- | --- | --- |
+| 12 | 504 | 3.1 CPU s | 312 s | The time of its 944 runs, divided among the workers. Not all of them are necessary. Its sets equal those of the mesh without breakers. |
+| 28 | 2,719 | 4.3 CPU s | about 1,400 s | The first run of 58 s, three rounds of 110 s for three attempts, and 1,000 s in which 2,099 confirmations occupy all workers. |
+
+Size 28 still had the undone change below. The benchmark was stopped while it hashed the sets, so that answer was not compared with any other. Its lineage took 13 waves and 1,600 s, because most
+witnesses fail the request and few fit into one pack.
+
+In the first rounds of meta-tao, saas-federation, card-authorization, travel-search, monzo-ledger, first-night-saga, hystrix-cached and istio-layered, the longest job took under 6 CPU s.
+
+## What stands in the way
+
+- **A plan of aws-cells takes up to 9.5 CPU s**, and 14 in a new JVM. Three quarters are predictions, for the planner and the packer alike. A packer has no work limit, and a plan has at most 23 parts.
+- **A listing can be a chain of short jobs.** One of size 28 took 17 s for 37 CPU s.
+- Without the family search there is no trial, and the work limit applies to each rule of a job. `ConditionAnalysis` is still not counted. Neither was prominent in these profiles.
+
 ## Wrong guesses
 
 - **That a quicker `listUses` would make the plans five times quicker.** It gained a fifth. The number of failing repairs was the cause.
