@@ -9,6 +9,8 @@
 **Fix.** Such an audit is provisional. It returns a hash of the rules and of the copied states, and is repeated once its size is determined, unless that hash is unchanged. That costs a second timeout where
 the slow runs reveal something. An ordinary early audit no longer opens while a run is predicted to be slow.
 
-**Test.** `SlowRunsTest.auditIsRepeatedIfASlowRunRevealsAFallback`.
+The tester then showed the same with timeouts of 30 and 60 s: a round without packs released that run as a straggler, and the next opened an ordinary audit. Outside a wave, every released run now counts as slow.
+
+**Test.** `SlowRunsTest.auditIsRepeatedIfASlowRunRevealsAFallback`, and `RoundRunsTest.stragglerCountsAsSlowOnlyOutsideAWave`.
 
 **Not covered.** An ordinary early audit, beside the last rounds of quick runs, is still not repeated. Doing so would add a round to most campaigns.

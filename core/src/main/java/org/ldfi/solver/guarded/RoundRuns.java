@@ -109,8 +109,7 @@ final class RoundRuns {
                 durationsMs[(int) (AWAITED_SHARE * (durationsMs.length - 1))] + MAX_STRAGGLER_DELAY_MS,
                 durationsMs[0] + SlowRuns.MAX_QUICK_DURATION_MS);
         stragglers.values().removeIf(run -> run.getDurationMs() <= maxAwaitedMs);
-        awaitedRuns.removeAll(stragglers.keySet());
-        slowRuns.addBackgroundRuns(stragglers);
+        releaseRuns(stragglers.keySet());
     }
 
     /** Stops waiting if the round has a result, and only late runs remain. */
@@ -120,10 +119,18 @@ final class RoundRuns {
                 || !awaitedRuns.stream().allMatch(run -> offeredRuns.contains(run) && slowRuns.isDelayed(run))) {
             return;
         }
+        releaseRuns(Set.copyOf(awaitedRuns));
+    }
+
+    /** Most waves release a few runs. In a smaller round, a released run can hide much of the target from an early audit, so it counts as slow. */
+    private void releaseRuns(Set<Experiment> experiments) {
         Map<Experiment, ProposedRun> released = new LinkedHashMap<>(proposals);
-        released.keySet().retainAll(awaitedRuns);
-        awaitedRuns.clear();
+        released.keySet().retainAll(experiments);
+        awaitedRuns.removeAll(experiments);
         slowRuns.addBackgroundRuns(released);
+        if (maxCount == Integer.MAX_VALUE) {
+            released.keySet().forEach(slowRuns::addPredictedRun);
+        }
     }
 
     /** Makes a round without runs of its own wait for the first result of {@code experiments}. */

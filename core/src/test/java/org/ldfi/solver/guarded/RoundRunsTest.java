@@ -13,6 +13,7 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
 import org.ldfi.solver.Purpose;
 import org.ldfi.solver.StrategyContext;
+import org.ldfi.solver.guarded.proto.ProposedRun;
 
 class RoundRunsTest {
     private static final int WORKER_COUNT = 200;
@@ -33,6 +34,28 @@ class RoundRunsTest {
         runs.fillWave();
 
         assertThat(runs.getAwaitedCount()).isEqualTo(expectedCount);
+    }
+
+    /** No ordinary audit opens while a run counts as slow. */
+    @ParameterizedTest
+    @CsvSource({"192, 0", "2147483647, 1"})
+    void stragglerCountsAsSlowOnlyOutsideAWave(int freeCount, int expectedSlowCount) {
+        SlowRuns slowRuns = new SlowRuns();
+        RoundRuns runs = new RoundRuns(createContext(), slowRuns, 2);
+        runs.setFreeCount(freeCount);
+        for (int seed = 0; seed < 20; seed++) {
+            runs.offerProposal(
+                    new RoundRuns.Run(
+                            new Experiment(seed, new Request(Map.of()), FaultSet.EMPTY), Purpose.CANDIDATE, 0),
+                    ProposedRun.newBuilder()
+                            .setDurationMs(seed == 0 ? 30_000 : 100)
+                            .build());
+        }
+
+        runs.releaseStragglers();
+
+        assertThat(runs.getAwaitedCount()).isEqualTo(19);
+        assertThat(slowRuns.getPredictedCount()).isEqualTo(expectedSlowCount);
     }
 
     private StrategyContext createContext() {
