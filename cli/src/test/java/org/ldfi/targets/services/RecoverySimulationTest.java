@@ -345,6 +345,44 @@ class RecoverySimulationTest {
         assertThat(result.failuresByFault()).containsKey(Fault.parse("crash:store.0"));
     }
 
+    /** The first control that gets to its eighth request fails there, as on a busy machine. A quick set has that control in its repeats. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 2000})
+    void oneStrayFailureOfAControlDoesNotExcuseALeak(int timeoutMs) throws TargetException {
+        SystemSpec spec = new SystemSpec(
+                1,
+                SystemSpec.Behavior.NO_FALLBACK,
+                true,
+                7,
+                WINDOW,
+                WINDOW,
+                Duration.ofMillis(timeoutMs),
+                0,
+                false,
+                false);
+        AtomicBoolean hasFailedControl = new AtomicBoolean();
+
+        CampaignResult result = runCampaign(spec, "", system -> new SimulatedFront(system, spec) {
+            private final RecoveringFront pool = new RecoveringFront(system, spec, Defect.LEAK_ON_TIMEOUT);
+            private int requestCount;
+            private boolean hasMetFault;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                int status = pool.handleOrder(orderId, context);
+                hasMetFault |= status != OK;
+                return ++requestCount == 8 && !hasMetFault && !hasFailedControl.getAndSet(true)
+                        ? RecoveringFront.UNAVAILABLE
+                        : status;
+            }
+        });
+
+        assertThat(hasFailedControl).isTrue();
+        assertThat(result.failuresByFault().keySet())
+                .extracting(fault -> fault.kind().getLabel())
+                .containsExactly("drop-request", "drop-response");
+    }
+
     private static Defect chooseDefect(long seed) {
         return Defect.values()[Math.floorMod(seed, Defect.values().length)];
     }

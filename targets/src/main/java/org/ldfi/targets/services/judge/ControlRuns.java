@@ -4,12 +4,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
 import org.ldfi.model.TargetException;
+import org.ldfi.targets.services.checker.RepeatPolicy;
+import org.ldfi.targets.services.history.Failure;
 import org.ldfi.targets.services.history.History;
 import org.ldfi.targets.services.history.History.Event;
+import org.ldfi.targets.services.history.Observation;
 import org.ldfi.targets.services.process.ExclusiveLeaseRequiredException;
 import org.ldfi.targets.services.profile.ProfileFact;
 import org.ldfi.targets.services.run.CheckRunner.Check;
@@ -86,6 +90,25 @@ record ControlRuns(ExperimentAttempt attempt, ScenarioExecutor executor) {
                 .add(
                         "late work: expect.command also fails some time after a run without faults, so it was repeated only until then");
         return true;
+    }
+
+    /** Returns how many consecutive controls must fail before {@code failedRun}, the latest of them, excuses anything. A busy machine fails several. */
+    static int countRequiredFailures(Observation failedRun) {
+        return failedRun.mayBeDecidedByStall() || failedRun.hasDelaySymptom()
+                ? RepeatPolicy.MAJORITY_RUN_COUNT
+                : REQUIRED_FAILURE_COUNT;
+    }
+
+    /** Returns how {@code control} keeps failing, or null as soon as it passes. */
+    @Nullable
+    Failure findRecurringFailure(Scenario control)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        for (int count = 1; ; count++) {
+            Event failure = executor.executeScenario(control).failureEvent();
+            if (failure == null || count >= countRequiredFailures(failure.run())) {
+                return failure == null ? null : failure.getFailure();
+            }
+        }
     }
 
     private boolean hasFailingCheck(Scenario control)

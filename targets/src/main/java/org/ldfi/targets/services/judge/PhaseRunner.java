@@ -298,8 +298,8 @@ final class PhaseRunner {
             return;
         }
         boolean mayHaveOtherCause = !driver.isIsolated() || run.mayBeDecidedByStall() || run.hasDelaySymptom();
-        Failure failure = executor.executeScenario(createSeries(requestCount).removeAllFaults())
-                .findFailure();
+        Failure failure =
+                controls.findRecurringFailure(createSeries(requestCount).removeAllFaults());
         if (failure != null) {
             requestLimit = driver.getRequestCount() - 1;
             environment.addFact(

@@ -346,20 +346,31 @@ final class RecoveryCheck {
                 : new FailedRun(failedRun);
     }
 
-    /** Sends as many requests as {@code pacingSeries} and its test have had, and lasts until the failure of {@code seen} began. */
+    /** Sends as many requests as {@code pacingSeries} and its test have had, and lasts until the failure of {@code seen} began. A failure must recur. */
     private @Nullable FailedRun findControlFailure(Series pacingSeries, FailedRun seen)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         int requestCount = driver.getRequestCount();
         Duration failureTime = driver.hasChangedFailure() && seen.getFailure().kind() == FailureKind.LATER_REQUEST
                 ? environment.time.measureTimeSince(pacingSeries.startNanos())
                 : seen.checkTime();
+        for (int count = 1; ; count++) {
+            FailedRun control = runControl(pacingSeries, requestCount, failureTime, seen.checkTime() != null);
+            if (control == null || count >= ControlRuns.countRequiredFailures(control.run())) {
+                return control;
+            }
+        }
+    }
+
+    private @Nullable FailedRun runControl(
+            Series pacingSeries, int requestCount, @Nullable Duration failureTime, boolean repeatsChecks)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         Series control = sendSeries(true, pacingSeries);
         Observation failedRun = control.getLastRun().failure() == null
                 ? driver.findImmediateFailure(requestCount - driver.getRequestCount())
                 : control.getLastRun();
         if (failedRun == null && failureTime != null) {
             awaitTime(control, failureTime);
-            if (seen.checkTime() != null) {
+            if (repeatsChecks) {
                 return repeatChecks(control);
             }
             failedRun = driver.findImmediateFailure(1);
