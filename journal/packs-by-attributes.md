@@ -25,6 +25,9 @@ The cells are the planned witnesses within three faults, from round 3 on, in `Ro
 The rounds of playback.yaml, istio-layered, meta-tao and first-night-saga are set by chains of new hypotheses, and their plans end at most a round sooner or later. On playback.yaml the misses
 of round 4 fell from 151 to 19.
 
+No whole campaign was timed with these changes alone. Together with the other changes of the release, first-night-monolith took 519 s in place of 581 s, with equal sets and 8 rounds, but 1,455 runs in place
+of 1,383. uber-domains completed two faults after 323 s in place of about 390 s, and was stopped there. first-night-regional was not run to its end.
+
 ## What it cost
 
 With the old guess, a witness behind an exhausted budget seemed to exist and was missed. Now the planner tries to repair it, and then a search runs. Round 4 of playback.yaml takes 47 to 74 million units
@@ -42,4 +45,5 @@ in place of 22 to 34. That first made it fail the trial of the bounds, and the l
 
 - first-night-regional has about 13,000 planned witnesses within three faults, and a run that takes at most 18 s longer shows 30 to 45 of them. Its last witnesses probably abort the request, and so exclude each other; that was not counted.
 - Several hundred witnesses beyond three faults stay for three more rounds on most meshes, at one or two in a pack.
+- In one run of uber-domains, 120 early audits started beside 119 packs, and confirmations followed them. Some runs of round 7 then started 29 s late, and it took 66 s.
 - The largest meshes then wait for the listing and the enumeration of size 3, which are solver time.

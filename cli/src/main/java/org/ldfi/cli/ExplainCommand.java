@@ -92,10 +92,17 @@ final class ExplainCommand extends Subcommand {
         int requestIndex = requestSelector.selectIndex(options.requests());
         Explanation explanation = SearchWorker.inspectLineage(options, directory.readLineageDeltas())
                 .map(inspector -> inspector.explainFaults(query.seed(), requestIndex, countedFaults))
-                .orElse(new Explanation(null, List.of()));
+                .orElse(new Explanation(null, List.of(), -1));
         boolean hasDerivableKinds = countedFaults.faults().stream()
                 .allMatch(fault -> options.filter().kinds().contains(fault.kind()));
         boolean isLineageAbandoned = result.scope().search().equals("whole-run");
+        if (explanation.sharedRunIndex() >= 0 && hasDerivableKinds && !isLineageAbandoned) {
+            printLine("Not safe: this set did not run for this request. It lost its spans in experiment "
+                    + (explanation.sharedRunIndex() + 1) + " and in a second one, for other requests ("
+                    + experiments.get(explanation.sharedRunIndex()).reason()
+                    + "), and the failed step reads the same inputs for this request.");
+            return ExitCode.FINDINGS;
+        }
         if (explanation.result() == null || !hasDerivableKinds || isLineageAbandoned) {
             return explainUnderived(directory, query, countedFaults, requestIndex, inferred);
         }

@@ -1,8 +1,11 @@
 package org.ldfi.differential;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.ldfi.ExpectedFailure;
+import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.meshfile.MeshFile;
 import org.ldfi.model.FaultFilter;
@@ -13,6 +16,36 @@ import org.ldfi.solver.SearchOptions;
 
 /** The known issues of the search. */
 class SearchKnownIssuesTest {
+    @Test
+    @ExpectedFailure
+    void exportThatCarriesItsCollectorsSpansTakesFewRoundsWithProbes() {
+        Mesh mesh = MeshFile.parse("""
+                version: 1
+                entry: {call: app.get}
+                requests: [{a: 0, b: 0}, {a: 0, b: 1}, {a: 1, b: 0}, {a: 1, b: 1}]
+                telemetry: {exports: [{services: [app, collector], step: {call: collector.get, attempts: 2, timeout_ms: 100}}]}
+                services:
+                  app:
+                    endpoints:
+                      get:
+                        steps:
+                          - {name: first, increment: count, when: {attribute: a, in: [1]}}
+                          - {name: second, increment: count, when: {attribute: b, in: [1]}}
+                  collector: {replicas: 2, endpoints: {get: {steps: [{call: store.get, timeout_ms: 20}]}}}
+                  store: {replicas: 2, endpoints: {get: {}}}
+                """, "mesh");
+        Emulator emulator = new Emulator(mesh);
+        Search search = new Search(
+                new OptionsBuilder(mesh.requests(), 2)
+                        .setPacking(SearchOptions.Packing.ON)
+                        .build(),
+                Search.UNLIMITED_EXPERIMENTS);
+
+        new SimulatedCampaign(search, () -> emulator, 1).runToEnd(unused -> {});
+
+        assertThat(search.getProgress().roundCount()).isLessThan(20);
+    }
+
     @Test
     @ExpectedFailure
     void setThatFailsTwoExportsHasTheCauseOfItsRun() {

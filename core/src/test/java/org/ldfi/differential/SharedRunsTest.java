@@ -17,11 +17,14 @@ import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.FaultKind;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Span;
 import org.ldfi.model.Target;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
+import org.ldfi.solver.SearchWorker;
+import org.ldfi.solver.guarded.LineageInspector;
 
 /** A run that loses its spans stands for the request classes in which its last stages read the same inputs. */
 class SharedRunsTest {
@@ -139,6 +142,20 @@ class SharedRunsTest {
                         .values())
                 .hasSize(9)
                 .allMatch(runCount -> runCount <= 6);
+    }
+
+    @Test
+    void explanationNamesTheRunThatStandsForARequest() {
+        Search search = checkCampaign((experiment, evidence) -> evidence);
+        LineageInspector inspector = SearchWorker.inspectLineage(
+                        OPTIONS, search.getDeltas(0, search.getLineageVersion()))
+                .orElseThrow();
+        FaultSet faults = FaultSet.parse(List.of("crash:tracer.0", "crash:tracer.1"));
+
+        int index = inspector.explainFaults(1, 30, faults).sharedRunIndex();
+
+        assertThat(search.streamExperiments(0).toList().get(index).experiment().faults())
+                .isEqualTo(faults);
     }
 
     @Test

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param result the root's result, or null if the set reaches a hypothesis
  * @param alternatives those that the derivation uses and the fault-free run does not, parents first
+ * @param sharedRunIndex the counted experiment, from 0, that has lost its spans for another request class and stands for this one; or -1
  */
-public record Explanation(@Nullable String result, List<Alternative> alternatives) {
+public record Explanation(@Nullable String result, List<Alternative> alternatives, int sharedRunIndex) {
     /**
      * One observed decision of a rule.
      *

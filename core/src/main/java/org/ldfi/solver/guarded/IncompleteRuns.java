@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -122,6 +123,11 @@ final class IncompleteRuns {
         return sets;
     }
 
+    /** As {@link SharedRuns#findRun}. */
+    Optional<IncompleteRun> findSharedRun(int classIndex, IntList faults) {
+        return sharedRuns.findRun(classIndex, faults);
+    }
+
     /** As {@link SharedRuns#predictKey}. */
     SharedRuns.@Nullable Key predictSharedKey(int classIndex) {
         return sharedRuns.predictKey(classIndex);
@@ -133,7 +139,7 @@ final class IncompleteRuns {
     }
 
     boolean contains(int classIndex, IntList faults) {
-        return sharedRuns.contains(classIndex, faults)
+        return findSharedRun(classIndex, faults).isPresent()
                 || (!failingRuns.isEmpty() && failingRuns.containsKey(new Key(classIndex, new IntOpenHashSet(faults))));
     }
 

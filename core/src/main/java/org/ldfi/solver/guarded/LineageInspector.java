@@ -23,6 +23,7 @@ import org.ldfi.lineage.graph.FragmentStore;
 import org.ldfi.lineage.graph.Lineage;
 import org.ldfi.lineage.graph.LineageGraph;
 import org.ldfi.lineage.graph.State;
+import org.ldfi.lineage.graph.proto.IncompleteRun;
 import org.ldfi.lineage.graph.proto.LineageDelta;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
@@ -125,11 +126,18 @@ public final class LineageInspector {
         workspace.scenario.replaceInjected(workspace.sites.toNumbers(faults));
         Derivation run = workspace.deriveRun(classIndex);
         if (run.undetermined) {
-            return new Explanation(null, List.of());
+            return new Explanation(
+                    null,
+                    List.of(),
+                    workspace
+                            .incompleteRuns
+                            .findSharedRun(classIndex, workspace.scenario.getInjectedFaults())
+                            .map(IncompleteRun::getCountedIndex)
+                            .orElse(-1));
         }
         List<Explanation.Alternative> alternatives = new ArrayList<>();
         collectAlternatives(workspace.graph, run, "", "", listedStates, alternatives);
-        return new Explanation(workspace.graph.getResults().getName(run.result), alternatives);
+        return new Explanation(workspace.graph.getResults().getName(run.result), alternatives, -1);
     }
 
     private Workspace createWorkspace(long seed, int requestIndex) {

@@ -112,10 +112,14 @@ final class SharedRuns {
         return runsByFaults;
     }
 
-    boolean contains(int classIndex, IntList faults) {
-        return !runsByFaults.isEmpty()
-                && runsByFaults.getOrDefault(new IntOpenHashSet(faults), List.of()).stream()
-                        .anyMatch(shared -> shared.classes().get(classIndex));
+    /** Returns the first run of {@code faults} that stands for {@code classIndex}. */
+    Optional<IncompleteRun> findRun(int classIndex, IntList faults) {
+        return runsByFaults.isEmpty()
+                ? Optional.empty()
+                : runsByFaults.getOrDefault(new IntOpenHashSet(faults), List.of()).stream()
+                        .filter(shared -> shared.classes().get(classIndex))
+                        .findFirst()
+                        .map(SharedRun::run);
     }
 
     /** Returns null unless a run of the injected faults for {@code classIndex} will probably stand for other classes. */
