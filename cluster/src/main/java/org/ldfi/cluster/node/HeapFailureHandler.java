@@ -3,6 +3,7 @@ package org.ldfi.cluster.node;
 import java.util.logging.Handler;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
+import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.Futures;
 import org.slf4j.LoggerFactory;
@@ -12,9 +13,15 @@ import org.slf4j.LoggerFactory;
  * state machine and the {@link Lifecycle} recover from the error.
  */
 public final class HeapFailureHandler extends Handler {
+    private static final Runtime RUNTIME = Runtime.getRuntime();
+
     private HeapFailureHandler() {}
 
     public static void installHandler() {
+        // The first use of ExitUtils sets Ratis's own default handler, which would replace this one.
+        ExitUtils.disableSystemExit();
+        // The first check loads classes, which fails once the heap is full.
+        checkFailure(new IllegalStateException());
         Logger.getLogger("").addHandler(new HeapFailureHandler());
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
             try {
@@ -28,7 +35,7 @@ public final class HeapFailureHandler extends Handler {
 
     private static void checkFailure(@Nullable Throwable failure) {
         if (failure != null && Futures.isOutOfMemory(failure)) {
-            Runtime.getRuntime().halt(CoordinatorNode.FAILURE_EXIT_CODE);
+            RUNTIME.halt(CoordinatorNode.FAILURE_EXIT_CODE);
         }
     }
 
