@@ -35,7 +35,8 @@ The embedded mode passes the error on: its workers share the heap, and a resume 
 kept logging it, because it held the replaced campaign object.
 
 **Wrong guess: the guard makes the limit on `--confirm N` unnecessary.** Without that limit, three coordinators with `--memory-mib 900` and 8 million selected sets, on three busy cores, collected garbage for over 80 s in one entry
-before any error. The campaign then ended with `limit-exceeded`, 161 experiments and 3 findings, but one coordinator exited, because the error had also hit the thread of its log. So a selection that cannot fit throws the error itself, at one set for each KiB of the heap. The same campaign then ended after 20 s, no coordinator exited, and another campaign finished beside it. After a kill of all three, the cluster was healthy in 22 s.
+before any error. The campaign then ended with `limit-exceeded`, 161 experiments and 3 findings, but one coordinator exited, because the error had also hit the thread of its log. The next try let a selection that cannot fit throw the error itself, at one set for each KiB of the heap. The same campaign then ended after 20 s, no coordinator exited, and another campaign finished beside it. After a kill of all three, the cluster was healthy in 22 s.
+But a selection just under that limit [ended the coordinator](bugs/selection-limit-by-heap.md), so the fixed limit of 200,000 sets is back.
 
 ## What stays
 

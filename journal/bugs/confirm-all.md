@@ -6,8 +6,8 @@ Found by an independent model tester of 0.6.0.
 
 **Cause.** One entry selected every set of a diagram, at about 1 kB each.
 
-**Fix.** The diagrams wait in a queue, and 4,096 sets at a time are selected as earlier ones have run. `--confirm N` cannot do so, because it needs the smallest sets, so it ends with `limit-exceeded` if they [cannot fit the heap](new-limits-refuse-finished-campaigns.md).
+**Fix.** The diagrams wait in a queue, and 4,096 sets at a time are selected as earlier ones have run. `--confirm N` cannot do so, because it needs the smallest sets, so it ends with `limit-exceeded` past [200,000 selected sets](selection-limit-by-heap.md).
 
-**Test.** `EntryCostTest.anEntryCostsItsOwnSizePlusTheRequestsFindingsAndExperiments`, `FindingGroupTest` and `CrashedCoordinatorIT`.
+**Test.** `EntryCostTest.anEntryCostsItsOwnSizePlusTheRequestsFindingsAndExperiments`, `EntryCostTest.aSelectionThatIsTooLargeEndsItsCampaignWithItsResults` and `CrashedCoordinatorIT`.
 
 **Cost.** That limit on `--confirm N`.

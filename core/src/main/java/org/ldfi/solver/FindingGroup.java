@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.ExitCauses;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
+import org.ldfi.model.LimitExceededException;
 
 /** The reported sets of one cause, and those of them that are selected to run. */
 final class FindingGroup {
@@ -18,30 +19,24 @@ final class FindingGroup {
 
     /** Offers samples to some groups, and limits their total number. */
     static final class SampleCounter {
-        /** A selected set takes about 1 kB until it has run. Filling the heap to find that out would stall the cluster for minutes. */
-        private static final long SAMPLE_BYTES = 1024;
+        /** A selected set takes about 1 kB until it has run, and the smallest heap of a coordinator is 1 GiB. */
+        static final int MAX_SAMPLE_COUNT = 200_000;
 
-        private final long maxSampleCount;
         private long furtherCount;
 
         SampleCounter(Collection<FindingGroup> groups) {
-            this(groups, Runtime.getRuntime().maxMemory());
-        }
-
-        SampleCounter(Collection<FindingGroup> groups, long heapBytes) {
-            maxSampleCount = heapBytes / SAMPLE_BYTES;
             furtherCount =
                     groups.stream().mapToLong(FindingGroup::countFurtherSamples).sum();
         }
 
-        /** @throws OutOfMemoryError if a limited selection cannot fit this process's heap; an unlimited one grows only as its sets run */
+        /** @throws LimitExceededException if a limited selection grows too large; an unlimited one grows only as its sets run */
         boolean offerSample(FindingGroup group, Sample sample) {
             furtherCount -= group.countFurtherSamples();
             boolean isSelected = group.offerSample(sample);
             furtherCount += group.countFurtherSamples();
-            if (furtherCount > maxSampleCount && group.confirmCount != Integer.MAX_VALUE) {
-                throw new OutOfMemoryError("--confirm " + group.confirmCount + " selects more than " + maxSampleCount
-                        + " fault sets; use a smaller number, or --confirm all");
+            if (furtherCount > MAX_SAMPLE_COUNT && group.confirmCount != Integer.MAX_VALUE) {
+                throw new LimitExceededException("--confirm " + group.confirmCount + " selects more than "
+                        + MAX_SAMPLE_COUNT + " fault sets; use a smaller number, or --confirm all");
             }
             return isSelected;
         }

@@ -188,6 +188,21 @@ class EntryCostTest {
         assertThat(driver.getCampaign(campaignId).isRunning()).isTrue();
     }
 
+    @Test
+    void aSelectionThatIsTooLargeEndsItsCampaignWithItsResults() {
+        Scale scale = new Scale(3, 40, 20, 1, 0, SearchOptions.Mode.GUARDED, 1_000_000);
+        ReplicaDriver driver = new ReplicaDriver(1);
+        long campaignId = driver.submitCampaign("large", scale.createOptions(), scale.createTarget(), 0);
+
+        driver.finishCampaign(campaignId);
+
+        CampaignSummary summary = driver.getCampaign(campaignId).getStatus(0).getSummary();
+        assertThat(summary.getStopReason()).isEqualTo(StopReason.STOP_REASON_LIMIT_EXCEEDED);
+        assertThat(summary.getStopMessage()).contains("--confirm 1000000");
+        assertThat(summary.getConfirmedFindingCount()).isPositive();
+        assertThat(summary.getCompleteUpTo()).isPositive();
+    }
+
     private static long countPayloadBytes(Command command) {
         long byteCount = 0;
         for (TaskReport report : command.getReports().getReportsList()) {
