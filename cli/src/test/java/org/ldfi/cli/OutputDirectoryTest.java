@@ -64,6 +64,23 @@ class OutputDirectoryTest {
                 .isEqualTo(finished);
     }
 
+    /** A search that starts again keeps its experiments and findings, but may stop at a smaller size. */
+    @Test
+    void resultWithASmallerCompleteSizeMovesTheStoredOneAside() {
+        runCampaign(10_000).assertExitCode(ExitCode.FINDINGS);
+        CampaignResult stored = CampaignDirectory.open(output).readResult();
+        ObjectNode tree = JsonMapper.shared().valueToTree(stored);
+        CampaignResult restarted = JsonMapper.shared().treeToValue(tree.put("completeUpTo", 0), CampaignResult.class);
+        assertThat(restarted.completeUpTo()).isLessThan(stored.completeUpTo());
+
+        try (CampaignDirectoryWriter writer = openWriter()) {
+            writer.writeResult(Stream.empty(), FailingSetDiagram.NO_SETS, List.of(), () -> restarted);
+        }
+
+        assertThat(CampaignDirectory.open(output.resolve("earlier-1")).readResult())
+                .isEqualTo(stored);
+    }
+
     @Test
     void failedExportKeepsTheStoredResult() {
         runCampaign(20);

@@ -112,7 +112,8 @@ public final class Search {
         inherited.forEachOrdered(this::inheritResult);
         if (getExperimentCount() > 0) {
             conclusions.addNotice("another version of ldfi ran the first " + getExperimentCount()
-                    + " experiments; the search started again, and repeated those whose traces it needed");
+                    + " experiments, or their search exhausted a coordinator's heap;"
+                    + " the search started again, and repeated those whose traces it needed");
         }
         Stream<Experiment> guesses = streamExperiments(0)
                 .limit(MAX_INHERITED_GUESS_COUNT)

@@ -258,12 +258,14 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
 
     /**
      * Returns whether {@code next} holds all that {@code stored} does. It may not if it comes from another log: that of
-     * the other of the embedded and the cluster mode, a new one, or one restored from a backup.
+     * the other of the embedded and the cluster mode, a new one, or one restored from a backup. Nor may it
+     * if the search has started again.
      */
     private static boolean isContinuation(CampaignResult stored, CampaignResult next) {
         Set<String> findingIds = next.findings().stream().map(FindingRecord::id).collect(Collectors.toSet());
         return (stored.experimentCount() == 0 || stored.startedAt().equals(next.startedAt()))
                 && stored.experimentCount() <= next.experimentCount()
+                && stored.findTrustedSize().orElse(0) <= Objects.requireNonNullElse(next.completeUpTo(), 0)
                 && stored.findings().stream().allMatch(finding -> findingIds.contains(finding.id()));
     }
 
