@@ -24,6 +24,13 @@ final class EncodedValuePattern {
 
     private static final int MAX_ESCAPE_LENGTH = 8 * "%25255C".length();
 
+    /** One or two characters that end a line, each also escaped, and the indentation of the next line. */
+    private static final String LINE_BREAK = "(?:(?:[\\r\\n]|" + PERCENT_SIGN + "0[AaDd]|(?:\\\\|" + PERCENT_SIGN
+            + "5[Cc]){1,7}[rn]){1,2}[ \\t]{0,32})?+";
+
+    /** Encoders of Base64 and hexadecimal write longer lines than this. */
+    private static final int MIN_LINE_LENGTH = 32;
+
     /** An escape such as {@code %22} ends in a letter or digit, which is no part of the next word. */
     private static final String WORD_START = "(?:(?<!\\p{Alnum})|(?<=" + PERCENT_SIGN + "\\p{XDigit}{2})|(?<=(?:\\\\|"
             + PERCENT_SIGN + "5[Cc])(?:[bfnrt]|u\\p{XDigit}{4})))";
@@ -39,20 +46,29 @@ final class EncodedValuePattern {
     private final List<Pattern> segments;
 
     EncodedValuePattern(String value) {
+        this(value, false);
+    }
+
+    /** @param allowsLineBreaks whether a line break may precede each character of {@code value} but the first */
+    EncodedValuePattern(String value, boolean allowsLineBreaks) {
+        String separator = allowsLineBreaks ? LINE_BREAK : "";
         boolean isWord = value.length() < MIN_DISTINCT_LENGTH;
         segments = SEGMENT.matcher(value)
                 .results()
-                .map(segment -> segment.group()
-                        .codePoints()
-                        .mapToObj(codePoint -> formatEncodings(Character.toString(codePoint)))
-                        .collect(Collectors.joining("", isWord ? WORD_START : "", isWord ? "(?!\\p{Alnum})" : "")))
+                .map(segment -> (segment.start() == 0 ? "" : separator)
+                        + segment.group()
+                                .codePoints()
+                                .mapToObj(codePoint -> formatEncodings(Character.toString(codePoint)))
+                                .collect(Collectors.joining(
+                                        separator, isWord ? WORD_START : "", isWord ? "(?!\\p{Alnum})" : "")))
                 .map(Pattern::compile)
                 .toList();
     }
 
     /** Returns the most bytes that {@code value} can take in a text. */
     static int getMaxEncodedLength(String value) {
-        return value.length() + value.replaceAll("\\p{Alnum}", "").length() * MAX_ESCAPE_LENGTH;
+        int lineBreakCount = value.length() / MIN_LINE_LENGTH + 1;
+        return value.length() + (value.replaceAll("\\p{Alnum}", "").length() + 3 * lineBreakCount) * MAX_ESCAPE_LENGTH;
     }
 
     /** Returns the occurrences in {@code text} that do not overlap, from the first to the last. */

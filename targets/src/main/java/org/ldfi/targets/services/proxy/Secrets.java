@@ -46,14 +46,15 @@ public final class Secrets {
         Stream.concat(Stream.of(value.strip()), words)
                 .filter(text -> !text.isEmpty())
                 .forEach(text -> {
-                    putSecret(text, "${env." + variableName + "}");
+                    putSecret(text, "${env." + variableName + "}", false);
                     streamTransformedTexts(text)
-                            .forEach(form -> putSecret(form, "${encoded.env." + variableName + "}"));
+                            .forEach(form -> putSecret(form, "${encoded.env." + variableName + "}", true));
                 });
     }
 
-    private static void putSecret(String text, String placeholder) {
-        SECRETS_BY_TEXT.computeIfAbsent(text, key -> new Secret(new EncodedValuePattern(text), placeholder));
+    private static void putSecret(String text, String placeholder, boolean allowsLineBreaks) {
+        SECRETS_BY_TEXT.computeIfAbsent(
+                text, key -> new Secret(new EncodedValuePattern(text, allowsLineBreaks), placeholder));
     }
 
     /** Streams {@code text} in hexadecimal and in both alphabets of Base64. The forms of a short one would also occur by chance. */

@@ -8,6 +8,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.regex.Matcher;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,24 @@ class SecretsTest {
                 assertThat(masked).contains("${encoded.env.BASIC}");
                 assertThat(masked.replace("${encoded.env.BASIC}", "").replaceAll("=|%3D", ""))
                         .hasSizeLessThanOrEqualTo(2 * (prefix + suffix).length() + 3);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "\r\n", "\n    ", "\\n", "\\r\\n", "%0D%0A"})
+    void encodedValueIsMaskedAcrossLineBreaks(String lineBreak) {
+        String value = "wrapped?key>".repeat(20);
+        Secrets.addSecret("WRAPPED", value);
+        byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+        for (String form : List.of(
+                Base64.getEncoder().encodeToString(bytes), HexFormat.of().formatHex(bytes))) {
+            for (int lineLength : List.of(32, 60, 64, 76)) {
+                String wrapped =
+                        form.replaceAll(".{" + lineLength + "}(?=.)", "$0" + Matcher.quoteReplacement(lineBreak));
+
+                assertThat(Secrets.maskSecrets("<" + wrapped + "\n>")).isEqualTo("<${encoded.env.WRAPPED}\n>");
+                assertThat(EncodedValuePattern.getMaxEncodedLength(form)).isGreaterThanOrEqualTo(wrapped.length());
             }
         }
     }
