@@ -340,7 +340,11 @@ final class CampaignQueue implements TaskListener {
     }
 
     boolean isBatchable(Task task) {
-        return task instanceof Task.Run run && !run.freshTarget() && experimentCost.getMeanUs() < BATCH_COST_LIMIT_US;
+        return task instanceof Task.Run run && !run.freshTarget() && hasCheapExperiments();
+    }
+
+    boolean hasCheapExperiments() {
+        return experimentCost.getMeanUs() < BATCH_COST_LIMIT_US;
     }
 
     /** Charges the campaign for worker time, or refunds it. */

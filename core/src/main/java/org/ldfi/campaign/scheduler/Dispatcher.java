@@ -48,6 +48,9 @@ final class Dispatcher {
     private List<CampaignQueue> completeQueues = List.of();
 
     private int liveSlotCount;
+    /** The ready and leased tasks of all campaigns with cheap experiments. */
+    private long cheapTaskCount;
+
     private long nowMs;
     /** Whether the commit window allows no further batch. */
     private boolean throttled;
@@ -131,6 +134,10 @@ final class Dispatcher {
         if (!hasWork()) {
             return served;
         }
+        cheapTaskCount = queuesById.values().stream()
+                .filter(CampaignQueue::hasCheapExperiments)
+                .mapToLong(queue -> queue.getReadyCount() + queue.leaseCount)
+                .sum();
         List<Session> idle = new ArrayList<>();
         List<Session> busy = new ArrayList<>();
         List<Session> cold = new ArrayList<>();
@@ -285,7 +292,7 @@ final class Dispatcher {
         do {
             grantTask(session, entry);
             entry = entry.queue.isBatchable(entry.task) && session.hasBatchRoom(1) ? chooseTask(session) : null;
-        } while (entry != null && entry.queue.isBatchable(entry.task) && isWithinShare(session, entry.queue));
+        } while (entry != null && entry.queue.isBatchable(entry.task) && isWithinShare(session));
         updateThrottle();
         return true;
     }
@@ -352,13 +359,15 @@ final class Dispatcher {
     }
 
     private boolean fitsWorker(Session session, TaskEntry entry) {
-        return session.hasFreeSlot() || !entry.queue.isBatchable(entry.task) || isWithinShare(session, entry.queue);
+        return session.hasFreeSlot() || !entry.queue.isBatchable(entry.task) || isWithinShare(session);
     }
 
-    /** Keeps the end of a queue for the workers that become idle first, rather than in one worker's batch. */
-    private boolean isWithinShare(Session session, CampaignQueue queue) {
-        return (long) session.getLeaseCount() * Math.max(1, liveSlotCount)
-                < (long) session.getSlotCount() * (queue.getReadyCount() + queue.leaseCount);
+    /**
+     * Keeps the last cheap tasks for the workers that become idle first, rather than in one worker's batch. The result is equal for all
+     * campaigns, so that only the {@link CampaignOrder} chooses among them.
+     */
+    private boolean isWithinShare(Session session) {
+        return (long) session.getLeaseCount() * Math.max(1, liveSlotCount) < session.getSlotCount() * cheapTaskCount;
     }
 
     /** A solver job takes no slot from an experiment that only waits. */

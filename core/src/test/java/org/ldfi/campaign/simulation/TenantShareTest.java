@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.campaign.Meshes;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.Priority;
+import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.Tenant;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
 import org.ldfi.solver.SearchOptions;
@@ -85,6 +86,26 @@ class TenantShareTest {
 
         // The night gets its ninth of the 10 reserved slots once the check has tasks.
         assertThat(cluster.getStatus(id).getLeasedTaskCount()).isGreaterThanOrEqualTo(8);
+    }
+
+    /** The larger campaign's batches are refilled before they are empty, so no slot becomes free. */
+    @ParameterizedTest
+    @CsvSource({"PRIORITY_HIGH", "PRIORITY_LOW"})
+    void aFewCheapExperimentsRunBesideAnotherTeamsBatches(Priority priority) {
+        SimulatedCluster smallCluster = SimulatedCluster.start(2, CoordinatorOptions.DEFAULT);
+        smallCluster.checker.comparesWithOracle = false;
+        long largeId = smallCluster.submit(smallCluster
+                .defineCampaign("large", Meshes.createFanOut(50), 2, SearchOptions.Mode.WHOLE_RUN)
+                .setExperimentDelayMs(5)
+                .setTenant(Tenant.newBuilder().setTeam("a").setPriority(Priority.PRIORITY_LOW)));
+        smallCluster.simulator.runUntil(() -> smallCluster.getCampaign(largeId).getWorkerTimeUs() > 4_000_000, 60_000);
+
+        long id = smallCluster.submit(smallCluster
+                .defineCampaign("small", Meshes.createFanOut(2), 1, SearchOptions.Mode.WHOLE_RUN)
+                .setTenant(Tenant.newBuilder().setTeam("b").setPriority(priority)));
+
+        assertThat(smallCluster.awaitEnd(id, 5_000).getStopReason()).isEqualTo(StopReason.STOP_REASON_COMPLETE);
+        assertThat(smallCluster.getCampaign(largeId).isRunning()).isTrue();
     }
 
     @Test
