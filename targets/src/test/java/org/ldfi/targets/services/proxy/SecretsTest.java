@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.ExpectedFailure;
 import tools.jackson.databind.json.JsonMapper;
 
 class SecretsTest {
@@ -62,6 +63,17 @@ class SecretsTest {
                 assertThat(EncodedValuePattern.getMaxEncodedLength(form)).isGreaterThanOrEqualTo(wrapped.length());
             }
         }
+    }
+
+    @Test
+    @ExpectedFailure
+    void encodedValueIsMaskedIfEachLineHasATimestamp() {
+        String value = "prefixed?key>".repeat(6);
+        Secrets.addSecret("PREFIXED", value);
+        String encoded = Base64.getMimeEncoder().encodeToString(value.getBytes(StandardCharsets.UTF_8));
+
+        assertThat(Secrets.maskSecrets(encoded.replace("\r\n", "\n12:00:00 ")))
+                .doesNotContain(encoded.substring(0, 76));
     }
 
     @Test
