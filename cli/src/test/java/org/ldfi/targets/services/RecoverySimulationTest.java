@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -381,6 +383,31 @@ class RecoverySimulationTest {
         assertThat(result.failuresByFault().keySet())
                 .extracting(fault -> fault.kind().getLabel())
                 .containsExactly("drop-request", "drop-response");
+    }
+
+    /** The checks of runs with faults take longer than those of their control, as on a machine whose load varies. */
+    @Test
+    void stateThatExpiresDuringSlowChecksIsNoFinding() throws TargetException {
+        SystemSpec spec = createSpec(false, 1, WINDOW);
+
+        assertPass(runCampaign(spec, "", system -> new SimulatedFront(system, spec) {
+            private final Set<String> faultedOrders = new HashSet<>();
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                scheduleTask(Duration.ofSeconds(16), () -> corruptedOrders.add(orderId));
+                if (system.sendCall("store.0", "/item", context) != OK) {
+                    faultedOrders.add(orderId);
+                }
+                return OK;
+            }
+
+            @Override
+            boolean isViolated(String orderId) {
+                system.time.sleep(Duration.ofMillis(faultedOrders.contains(orderId) ? 400 : 0));
+                return super.isViolated(orderId);
+            }
+        }));
     }
 
     private static Defect chooseDefect(long seed) {

@@ -176,6 +176,7 @@ final class RecoveryCheck {
                 attempt.experiment(),
                 seen.getFailure().reason(),
                 0));
+        Duration checkAge = findCheckAge(series, seen);
         FailedRun control = findControlFailure(series, seen);
         if (control != null && seen.isExplainedBy(control)) {
             environment.failures.addFailure(faultFree, control.getFailure(), "no fault was injected");
@@ -188,6 +189,10 @@ final class RecoveryCheck {
             }
             environment.addFact(new ProfileFact.RequestLimit(faultFree, requestLimit));
             return judgeSeries(true);
+        }
+        // The checks of the control may have been quicker, and so have met younger state.
+        if (checkAge != null && new ControlRuns(attempt, executor).learnCheckExpiry(watch.phase(), checkAge)) {
+            return acceptSeries(series);
         }
         if (failure != null) {
             if (watch.mode() == RunMode.BURST) {
@@ -204,6 +209,21 @@ final class RecoveryCheck {
                 seen.getFailure(),
                 "only after its faults had hit consecutive requests, as under a spent retry budget");
         return acceptSeries(series);
+    }
+
+    /** If only a deferred check of {@code seen} has just failed, returns when it first did since its request began; otherwise null. */
+    private @Nullable Duration findCheckAge(Series series, FailedRun seen) {
+        if (seen.getFailure().kind() != FailureKind.CHECK
+                || seen.getFailure().isFinal()
+                || (seen.checkTime() == null && watch.mode() != RunMode.REPEATED)) {
+            return null;
+        }
+        Duration age = series.results()
+                .get(series.results().size() - 1 - seen.laterRunCount())
+                .check()
+                .getAge();
+        // The first check of a repeated request has had a window to pass.
+        return seen.checkTime() == null ? age.minus(environment.file.timing().lateWindow()) : age;
     }
 
     private QuiescenceResult acceptSeries(Series series) {

@@ -276,7 +276,10 @@ public final class RunExecutor {
                 || profile.mayHaveExpiredCheck(
                         attempt.experiment(), file.timing().lateWindow().plus(RepeatPolicy.TIME_LIMIT));
         for (RunResult repeat : repeats.subList(checksOnlyLast ? Math.max(0, repeats.size() - 1) : 0, repeats.size())) {
-            Failure failure = checks.runCheck(repeat.check());
+            Failure failure =
+                    attempt.hasExpiredCheck(RunMode.REPEATED, repeat.check().getAge())
+                            ? null
+                            : checks.runCheck(repeat.check());
             failure = failure == null || checks.mayRelyOnReset(repeat.check())
                     ? null
                     : checks.awaitPass(attempt, repeat.check(), failure);
