@@ -30,6 +30,8 @@ public final class CallContext {
 
     /** The errors of this invocation's assertions, even if they were caught, except by an assertion that expects them. */
     final Set<Throwable> failedAssertions = new LinkedHashSet<>();
+    /** The errors that a test library has caught. Each fails the run again if it is rethrown, even as a cause. */
+    final Set<Throwable> caughtAssertions = new LinkedHashSet<>();
 
     /** Whether {@link #startBranch} has returned a future for which the handler has not waited yet. */
     boolean hasPendingBranch;

@@ -1,5 +1,8 @@
 package org.ldfi.simulation;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +38,8 @@ final class ClassRewriter {
     private static final String BREAKER_CLASS = SharedObjects.BREAKER_CLASS.replace('.', '/');
     private static final String BULKHEAD_CLASS = SharedObjects.BULKHEAD_CLASS.replace('.', '/');
     private static final String METRICS_CLASS = "io/github/resilience4j/circuitbreaker/internal/CircuitBreakerMetrics";
+    private static final String SOFT_COLLECTOR_CLASS = "org/assertj/core/api/DefaultAssertionErrorCollector";
+    private static final String THREAD_CLASS = "java/lang/Thread";
     private static final String OBJECT = "Ljava/lang/Object;";
     private static final String STRING = "Ljava/lang/String;";
 
@@ -59,6 +64,7 @@ final class ClassRewriter {
     private static final Pattern LOGGER_TYPE = Pattern.compile(
             "L(org/(slf4j|apache/(logging|log4j|commons/logging))/|java/util/logging/|java/lang/System\\$Logger).*");
 
+    private final @Nullable ClassLoader loader;
     private final String className;
     private final MethodNode method;
     private final Scope scope;
@@ -77,7 +83,9 @@ final class ClassRewriter {
         TEST_LIBRARY
     }
 
-    private ClassRewriter(String className, MethodNode method, Scope scope, boolean hasAssertions) {
+    private ClassRewriter(
+            @Nullable ClassLoader loader, String className, MethodNode method, Scope scope, boolean hasAssertions) {
+        this.loader = loader;
         this.hasAssertions = hasAssertions;
         this.className = className;
         this.method = method;
@@ -85,7 +93,7 @@ final class ClassRewriter {
     }
 
     /** Returns null if {@code classFile} needs no hook. */
-    static byte @Nullable [] rewriteClass(byte[] classFile, Scope scope) {
+    static byte @Nullable [] rewriteClass(@Nullable ClassLoader loader, byte[] classFile, Scope scope) {
         ClassNode node = new ClassNode();
         new ClassReader(classFile).accept(node, 0);
         boolean hasAssertions = scope == Scope.PROJECT
@@ -94,7 +102,7 @@ final class ClassRewriter {
         boolean hasChanged = false;
         for (MethodNode method : node.methods) {
             if (method.instructions.size() > 0) {
-                hasChanged |= new ClassRewriter(node.name, method, scope, hasAssertions).rewriteMethod();
+                hasChanged |= new ClassRewriter(loader, node.name, method, scope, hasAssertions).rewriteMethod();
             }
         }
         if (!hasChanged) {
@@ -121,7 +129,9 @@ final class ClassRewriter {
                 .map(block -> block.handler)
                 .distinct()
                 .forEach(this::rewriteCatchBlock);
-        if ((method.access & (Opcodes.ACC_PUBLIC | Opcodes.ACC_STATIC)) == Opcodes.ACC_PUBLIC) {
+        if (className.equals(SOFT_COLLECTOR_CLASS)) {
+            rewriteSoftCollector(method.instructions.getFirst());
+        } else if ((method.access & (Opcodes.ACC_PUBLIC | Opcodes.ACC_STATIC)) == Opcodes.ACC_PUBLIC) {
             rewriteEntry(method.instructions.getFirst());
         }
         return hasChanged;
@@ -139,6 +149,22 @@ final class ClassRewriter {
             first = first.getNext();
         }
         insertBefore(first, new InsnNode(Opcodes.DUP), callHook(StateHooks.class, "recordCatch", "(" + OBJECT + ")V"));
+    }
+
+    /** A soft assertion counts as failed from the collection of its error until that error is read. */
+    private void rewriteSoftCollector(AbstractInsnNode first) {
+        int argumentIndex = (method.access & Opcodes.ACC_STATIC) == 0 ? 1 : 0;
+        if (method.name.equals("collectAssertionError")) {
+            insertBefore(
+                    first,
+                    new VarInsnNode(Opcodes.ALOAD, argumentIndex),
+                    callHook(StateHooks.class, "recordThrow", "(" + OBJECT + ")V"));
+        } else if (method.name.equals("decorateErrorsCollected")) {
+            insertBefore(
+                    first,
+                    new VarInsnNode(Opcodes.ALOAD, argumentIndex),
+                    callHook(StateHooks.class, "recordSoftErrorsRead", "(Ljava/util/List;)V"));
+        }
     }
 
     private void rewriteInstruction(AbstractInsnNode instruction) {
@@ -262,8 +288,15 @@ final class ClassRewriter {
     }
 
     private @Nullable Handle findClockHook(String owner, String name, String descriptor, boolean isStatic) {
-        // A compiler may name a subtype as the owner of this final method.
-        String declaringClass = name.equals("wait") && !isStatic ? "java/lang/Object" : owner;
+        // A compiler may name a subtype as the owner of an inherited method.
+        String declaringClass = owner;
+        if (name.equals("wait") && !isStatic) {
+            declaringClass = "java/lang/Object";
+        } else if (isStatic
+                && HOOKS_BY_METHOD.containsKey(THREAD_CLASS + "." + name + descriptor)
+                && isInheritedFromThread(owner, name, descriptor)) {
+            declaringClass = THREAD_CLASS;
+        }
         String hookName = HOOKS_BY_METHOD.get(declaringClass + "." + name + descriptor);
         if (hookName == null || REAL_CLOCK_CLASS.matcher(className).matches()) {
             return null;
@@ -274,6 +307,26 @@ final class ClassRewriter {
                 scope == Scope.RESILIENCE4J && hookName.equals("getNanoTime") ? "getPolicyNanoTime" : hookName,
                 isStatic ? descriptor : "(L" + declaringClass + ";" + descriptor.substring(1),
                 false);
+    }
+
+    /** Reads the class files of {@code owner} and its superclasses, because a transformer must not load them. */
+    private boolean isInheritedFromThread(String owner, String name, String descriptor) {
+        if (owner.equals(THREAD_CLASS)) {
+            return true;
+        }
+        ClassNode node = new ClassNode();
+        try (InputStream input = loader == null ? null : loader.getResourceAsStream(owner + ".class")) {
+            if (input == null) {
+                return false;
+            }
+            new ClassReader(input).accept(node, ClassReader.SKIP_CODE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return node.superName != null
+                && node.methods.stream()
+                        .noneMatch(declared -> declared.name.equals(name) && declared.desc.equals(descriptor))
+                && isInheritedFromThread(node.superName, name, descriptor);
     }
 
     private static boolean isReference(Type type) {

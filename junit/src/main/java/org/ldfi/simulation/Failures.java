@@ -24,7 +24,10 @@ final class Failures {
         List<Throwable> throwables = new ArrayList<>(List.of(failure));
         for (int index = 0; index < throwables.size(); index++) {
             Throwable throwable = throwables.get(index);
-            Stream.concat(Stream.ofNullable(throwable.getCause()), Stream.of(throwable.getSuppressed()))
+            // The getSuppressed of a mocked exception returns null.
+            Stream.concat(
+                            Stream.ofNullable(throwable.getCause()),
+                            Stream.ofNullable(throwable.getSuppressed()).flatMap(Stream::of))
                     .filter(related -> !throwables.contains(related))
                     .forEachOrdered(throwables::add);
         }

@@ -60,7 +60,7 @@ final class Instrumenter implements ClassFileTransformer {
         Instrumentation instrumentation = ByteBuddyAgent.install();
         // The first use loads the classes of the rewriter, which must not happen inside a transformer.
         needsRewrite(LocalCampaign.class);
-        ClassRewriter.rewriteClass(readClassFile(Simulation.class), Scope.PROJECT);
+        ClassRewriter.rewriteClass(Simulation.class.getClassLoader(), readClassFile(Simulation.class), Scope.PROJECT);
         try {
             List<Class<?>> classes = JdkRewriter.loadClasses();
             JdkRewriter.defineBridge(instrumentation);
@@ -98,7 +98,7 @@ final class Instrumenter implements ClassFileTransformer {
             return name != null && JdkRewriter.needsHooks(name) ? rewriteJdkClass(name, classFile) : null;
         }
         Scope scope = name == null ? null : findScope(loader, name, domain);
-        return name == null || scope == null ? null : rewriteClass(name, classFile, scope);
+        return name == null || scope == null ? null : rewriteClass(loader, name, classFile, scope);
     }
 
     /** Reading a class file is much faster than a retransformation without effect. */
@@ -109,12 +109,13 @@ final class Instrumenter implements ClassFileTransformer {
             return false;
         }
         byte[] classFile = readClassFile(type);
-        return classFile.length > 0 && rewriteClass(name, classFile, scope) != null;
+        return classFile.length > 0 && rewriteClass(type.getClassLoader(), name, classFile, scope) != null;
     }
 
-    private static byte @Nullable [] rewriteClass(String name, byte[] classFile, Scope scope) {
+    private static byte @Nullable [] rewriteClass(
+            @Nullable ClassLoader loader, String name, byte[] classFile, Scope scope) {
         try {
-            return ClassRewriter.rewriteClass(classFile, scope);
+            return ClassRewriter.rewriteClass(loader, classFile, scope);
         } catch (RuntimeException e) {
             // The error concerns every simulation of this JVM, so a library that none of them may use does not cause
             // it.

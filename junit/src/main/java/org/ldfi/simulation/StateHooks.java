@@ -1,5 +1,6 @@
 package org.ldfi.simulation;
 
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -45,11 +46,17 @@ public final class StateHooks {
     }
 
     public static void recordThrow(@Nullable Object thrown) {
+        CallContext context = SimulationRun.CURRENT_CONTEXT.get();
+        if (context == null) {
+            return;
+        }
         if (thrown instanceof AssertionError error) {
-            CallContext context = SimulationRun.CURRENT_CONTEXT.get();
-            if (context != null) {
-                context.failedAssertions.add(error);
-            }
+            context.failedAssertions.add(error);
+        }
+        if (thrown instanceof Throwable failure && !context.caughtAssertions.isEmpty()) {
+            Failures.listThrowables(failure).stream()
+                    .filter(context.caughtAssertions::contains)
+                    .forEach(context.failedAssertions::add);
         }
     }
 
@@ -57,8 +64,17 @@ public final class StateHooks {
     public static void recordCatch(Object caught) {
         CallContext context = SimulationRun.CURRENT_CONTEXT.get();
         if (context != null && !context.failedAssertions.isEmpty()) {
-            context.failedAssertions.removeAll(Failures.listThrowables((Throwable) caught));
+            for (Throwable throwable : Failures.listThrowables((Throwable) caught)) {
+                if (context.failedAssertions.remove(throwable)) {
+                    context.caughtAssertions.add(throwable);
+                }
+            }
         }
+    }
+
+    /** AssertJ passes the {@code errors} of soft assertions to a caller such as {@code assertAll}, which throws a new error for them. */
+    public static void recordSoftErrorsRead(List<?> errors) {
+        errors.forEach(StateHooks::recordCatch);
     }
 
     private static boolean isInspectingSpy() {

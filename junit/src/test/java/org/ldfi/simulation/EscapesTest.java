@@ -46,16 +46,19 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
 import org.ldfi.simulation.Resilience4jTest.Run;
+import org.mockito.AdditionalAnswers;
 import org.mockito.MockedStatic;
 import org.mockito.Mockito;
 import org.slf4j.fixtures.BlockingAppender;
@@ -82,7 +85,21 @@ class EscapesTest {
         }
     }
 
-    private static final class RetryThread extends Thread {}
+    private static class RetryThread extends Thread {
+        static void waitForRetry(long durationMs) throws InterruptedException {
+            sleep(durationMs);
+        }
+    }
+
+    private static final class UploadThread extends RetryThread {}
+
+    private static class DoublingThread extends Thread {
+        public static void sleep(long durationMs) throws InterruptedException {
+            Thread.sleep(2 * durationMs);
+        }
+    }
+
+    private static final class DownloadThread extends DoublingThread {}
 
     private interface Sleeper {
         void sleep(long duration) throws InterruptedException;
@@ -132,6 +149,24 @@ class EscapesTest {
                         }))
                         .isEqualTo(new Run("60020", false));
             }
+        }
+    }
+
+    @Test
+    void inheritedSleepIsVirtualUnlessASubclassHidesIt() {
+        List<Sleeper> sleepers = List.of(
+                RetryThread::waitForRetry,
+                UploadThread::sleep,
+                durationMs -> UploadThread.sleep(durationMs - 1, 1),
+                durationMs -> DownloadThread.sleep(durationMs / 2));
+        for (Sleeper sleeper : sleepers) {
+            assertThat(runService(() -> context -> {
+                                long startMs = System.currentTimeMillis();
+                                sleeper.sleep(20);
+                                return String.valueOf(System.currentTimeMillis() - startMs);
+                            })
+                            .response())
+                    .isEqualTo("20");
         }
     }
 
@@ -383,6 +418,65 @@ class EscapesTest {
         for (Handler handler : handlers) {
             assertThat(runBehindFallback(handler).reason()).contains("failed assertions");
         }
+    }
+
+    @Test
+    void wrappedAssertionThatATestLibraryRethrowsFailsTheRun() {
+        Runnable failingCall = () -> failInStage(() -> assertNotNull(null)).join();
+        List<Runnable> calls = List.of(
+                () -> Mockito.mock(Runnable.class, AdditionalAnswers.delegatesTo(failingCall))
+                        .run(),
+                () -> Mockito.spy(new ArrayList<>(List.of(1))).forEach(number -> failingCall.run()),
+                () -> assertTimeout(Duration.ofHours(1), failingCall::run),
+                () -> assertThat(List.of(1)).allSatisfy(number -> failingCall.run()));
+        for (Runnable call : calls) {
+            assertThat(runBehindFallback(context -> failInStage(call).isDone() ? "ok" : "")
+                            .reason())
+                    .contains("failed assertions");
+            assertThat(runBehindFallback(context -> {
+                                assertThrows(RuntimeException.class, call::run);
+                                return "ok";
+                            })
+                            .passed())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void softAssertionFailsTheRunWithoutAssertAll() {
+        List<Consumer<SoftAssertions>> assertions = List.of(
+                softly -> softly.assertThat(1).isZero(),
+                softly -> softly.check(() -> assertNotNull(null)),
+                softly -> softly.fail("no rate"));
+        for (Consumer<SoftAssertions> assertion : assertions) {
+            assertThat(runBehindFallback(context -> {
+                                assertion.accept(new SoftAssertions());
+                                assertThrows(AssertionError.class, () -> SoftAssertions.assertSoftly(assertion));
+                                throw new IllegalStateException();
+                            })
+                            .reason())
+                    .contains("failed assertions");
+            assertThat(runBehindFallback(context -> {
+                                assertThrows(AssertionError.class, () -> SoftAssertions.assertSoftly(assertion));
+                                return "ok";
+                            })
+                            .passed())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void mockedExceptionAfterAnExpectedAssertionIsThrownUnchanged() {
+        assertThat(runBehindFallback(context -> {
+                            IllegalStateException failure = Mockito.mock(IllegalStateException.class);
+                            assertThrows(AssertionError.class, () -> assertNotNull(null));
+                            assertThrows(IllegalStateException.class, () -> {
+                                throw failure;
+                            });
+                            return "ok";
+                        })
+                        .passed())
+                .isTrue();
     }
 
     @Test

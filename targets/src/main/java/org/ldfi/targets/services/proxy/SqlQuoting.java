@@ -37,9 +37,10 @@ final class SqlQuoting {
 
     /** A comment, a quoted name or an escape string; or else a standard string, a dollar quote, or a backslash outside of them. */
     private static Pattern compilePostgresToken(String content) {
-        return compileToken(NESTED_COMMENT + "|--[^\n]*+|\"[^\"]*+\"|\\be'(?:[^'\\\\]++|\\\\.|'')*+'?"
-                + "|'(?<content>" + content.formatted("'") + ")(?<end>')?"
-                + "|(?<![\\w$])(?<tag>\\$(?:[a-z_][\\w]*+)?\\$)(?<body>.*?)(?:(?-i:\\k<tag>)|\\z)|\\\\");
+        return compileToken(
+                NESTED_COMMENT + "|--[^\n\r]*+(?:\r(?!\n))?|\"[^\"]*+\"|\\be'(?:[^'\\\\]++|\\\\.|'')*+'?"
+                        + "|'(?<content>" + content.formatted("'") + ")(?<end>')?"
+                        + "|(?<![\\w$\\P{ASCII}])(?<tag>\\$(?:[a-z_\\P{ASCII}][\\w\\P{ASCII}]*+)?\\$)(?<body>.*?)(?:(?-i:\\k<tag>)|\\z)|\\\\");
     }
 
     /**
@@ -47,10 +48,13 @@ final class SqlQuoting {
      * stand, double quotes are those of the mode ANSI_QUOTES.
      */
     private static Pattern compileMysqlToken(String content) {
-        return compileToken("/\\*.*?\\*/|(?:--\\s|#)[^\n]*+|`[^`]*+`"
+        // The server executes a comment that starts with "!" or "M!", so a string in it may contain "*/".
+        String executableComment = "/\\*M?!(?:[^'\"`*]++|\\*(?!/)|`[^`]*+`?|'" + content.formatted("'") + "'?|\""
+                + content.formatted("\"") + "\"?)*+(?:\\*/|\\z)";
+        return compileToken(executableComment + "|/\\*.*?\\*/|(?:--(?=[ \\p{Cntrl}])|#)[^\n]*+|-(?=-)|`[^`]*+`"
                 + "|(?:\\.|\\b(?:into|update|join)\\s)\"\\w++\"|\\b(?<from>from\\s)\"(?<operand>\\w++)\"|\"\\w++\"(?=\\.)"
                 + "|(?<quote>['\"])(?<content>(?<=')" + content.formatted("'") + "|" + content.formatted("\"")
-                + ")(?<end>\\k<quote>)?|[\\\\()]|\\bselect\\b");
+                + ")(?<end>\\k<quote>)?|[\\\\()]|(?<![@$.])\\bselect\\b(?!\\$)");
     }
 
     private static Pattern compileToken(String expression) {
@@ -120,7 +124,10 @@ final class SqlQuoting {
         Matcher token = syntax.token().matcher(text);
         return token.replaceAll(match -> {
             String body = token.group("body");
-            return Matcher.quoteReplacement(body == null ? rewriteToken(token, syntax) : quoteString(body, false));
+            String replacement = body == null ? rewriteToken(token, syntax) : quoteString(body, false);
+            // A carriage return ends a line comment too.
+            return Matcher.quoteReplacement(
+                    replacement.startsWith("--") ? replacement.replace('\r', '\n') : replacement);
         });
     }
 
@@ -137,6 +144,9 @@ final class SqlQuoting {
             } else if (replacement.equalsIgnoreCase("select")) {
                 isQueryByDepth.poll();
                 isQueryByDepth.push(true);
+            } else if (replacement.equals("-")) {
+                // Two hyphens without a following space are operators.
+                replacement = "- ";
             } else if (replacement.startsWith("#")) {
                 replacement = "--" + replacement.substring(1);
             } else if (token.group("operand") != null && Boolean.FALSE.equals(isQueryByDepth.peek())) {

@@ -45,12 +45,19 @@ class StatementsTest {
             postgres | SELECT a FROM t WHERE b = 'O\\'Ann' AND c = 'bob'        | SELECT a FROM t WHERE b = ? AND c = ?
             postgres | SELECT a AS "b's--" FROM t WHERE c = 'ann'              | SELECT a AS "b_s_" FROM t WHERE c = ?
             postgres | SELECT a /* b /* c */ d's */ FROM t WHERE e = 'ann'     | SELECT a FROM t WHERE e = ?
+            mysql    | SELECT a--3, 'x~y' FROM t WHERE b = 'ann'               | SELECT a- ?, ? FROM t WHERE b = ?
+            mysql    | SELECT a, --~"ann" FROM t                               | SELECT a, ? FROM t
+            mysql    | SELECT a FROM t /*! WHERE b = 'x */ ann' */ LIMIT 1     | SELECT a FROM t LIMIT ?
+            mysql    | SELECT a FROM t /*M! WHERE b = "x */ ann                | SELECT a FROM t
+            mysql    | SELECT TRIM(@select FROM "ann") FROM t                  | SELECT TRIM(@select FROM ?) FROM t
+            postgres | SELECT a -- user's row<CR>FROM t WHERE b = 'x~ann'      | SELECT a FROM t WHERE b = ?
+            postgres | SELECT a FROM t WHERE c = $é$ann x$é$                   | SELECT a FROM t WHERE c = ?
             postgres | SELECT a FROM t WHERE c = $$bob$$                       | SELECT a FROM t WHERE c = ?
             postgres | SELECT "a" FROM t WHERE b = $KEY$a'nn$KEY$ OR c = 'bob' | SELECT "a" FROM t WHERE b = ? OR c = ?
             postgres | SELECT a #> 'ann\\' FROM t WHERE b = 'bob' OR c = $1     | SELECT a #> ? FROM t WHERE b = ? OR c = ?
             """)
     void noStringOfADialectIsKept(String dialect, String sample, String expected) {
-        String text = sample.replace('~', '\n');
+        String text = sample.replace('~', '\n').replace("<CR>", "\r");
 
         assertThat(readStatement(
                         "select",
