@@ -10,7 +10,7 @@ then print that limit. The labels are model-labelled.
 | A call without trace context waits for a proxied check. | false pass | The gap `call-during-check` | `HttpRepeatsIT.anUntracedCallThatWaitsForACheckThroughAProxyIsAGap`, and three checks with calls of their own |
 | Only the check shows a rare failure after a mark-down. | false pass | Each repeated request is checked once the faults have ended. | `RARE_CORRUPTION_AFTER_HEALTH_CHECKS` of the simulation |
 | A fault drops the error reply to a quiet memcached write. | false pass | The gap `unattributed-reply`, once any such write has failed | `PipelineFaultsTest` |
-| A cursor has no digit. | false finding | Open. Taking any value but a boolean or a smaller number for a cursor was undone: `/flags/load` then counted as the poll `/flags/wait`, and a call without trace context could pass untested. | `StandingCallsTest` |
+| A cursor has no digit. | false finding | A changed value is a cursor [until the poll returns to its first value](bugs/cursor-without-digit.md). | `StandingCallsTest` |
 | A 404 of every run is the cause, in evidence without structure. | wrong cause | Open. Following only a server error beside a faulted call was undone: it lost the true cause where a retry gets a 404 (`FailedResponsesIT`). | `AcceptanceScopeTest` |
 | The digest of a short token confirms a guess. | leak | It is constant, unless one handler succeeds with several values. | `CredentialDigestsTest`, `CallNamesIT` |
 | A subscriber without a proxy has no name. | flaky | One lookup over all processes | `SubscribersTest` |

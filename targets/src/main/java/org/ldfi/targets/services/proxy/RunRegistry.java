@@ -225,6 +225,7 @@ public final class RunRegistry {
         hasServedFaults = false;
         idleTimesByText.clear();
         cursorPolls = new CursorPolls();
+        standingCalls.recordSystemStart();
     }
 
     /** Returns the exempt messages of the exclusive run that was removed last, by their text. */
@@ -431,8 +432,9 @@ public final class RunRegistry {
         }
         // A subscription reconnects with the context of the request that first opened it.
         TrafficProfile traffic = route.naming().getTraffic();
-        String standingName =
-                traffic.hasStandingCalls() ? standingCalls.findStandingName(callName.get(), traffic) : null;
+        String standingName = traffic.hasStandingCalls()
+                ? standingCalls.findStandingName(callName.get(), traffic, hasServedFaults)
+                : null;
         boolean isStanding = standingName != null;
         boolean isWebSocket = WebSocketFramer.isUpgrade(request);
         for (TraceContext context : (isStanding || isWebSocket) ? List.<TraceContext>of() : contexts) {

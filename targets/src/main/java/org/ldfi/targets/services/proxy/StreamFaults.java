@@ -266,6 +266,9 @@ final class StreamFaults extends ConnectionFaults {
 
     @Override
     public void handleCallerEnd() {
+        if (!endFuture.isDone() && isStanding()) {
+            instance.registry.standingCalls.recordAbort(callName);
+        }
         endFuture.trySuccess(null);
         super.handleCallerEnd();
     }

@@ -39,6 +39,11 @@ public final class TrafficProfile {
     /** Whether callers keep a call open between requests, for each call that has once stayed open. */
     private final Map<String, Boolean> isStandingByCall = new ConcurrentHashMap<>();
 
+    /** The assumed cursors that have changed before any fault. After a fault, a caller may reset those. */
+    private final Set<StandingCalls.Cursor> faultFreeCursors = ConcurrentHashMap.newKeySet();
+
+    private final Set<StandingCalls.Cursor> refutedCursors = ConcurrentHashMap.newKeySet();
+
     private final Consumer<String> changeListener;
 
     /** The instances that neither reconnect nor can be restarted. A crash leaves their connections open, and messages on them are gaps. */
@@ -97,6 +102,21 @@ public final class TrafficProfile {
     void refuteStanding(String callName) {
         if (isStandingByCall.replace(callName, true, false)) {
             changeListener.accept(callName);
+        }
+    }
+
+    /** Records that {@code cursor} has another value, and returns whether it still counts as a cursor. */
+    boolean assumeCursor(StandingCalls.Cursor cursor, boolean followsFaults) {
+        if (!followsFaults) {
+            faultFreeCursors.add(cursor);
+        }
+        return !refutedCursors.contains(cursor);
+    }
+
+    /** Records that {@code cursor} has returned to its first value, so that its other values were calls of their own. That is final. */
+    void refuteCursor(StandingCalls.Cursor cursor, boolean followsFaults) {
+        if (!(followsFaults && faultFreeCursors.contains(cursor)) && refutedCursors.add(cursor)) {
+            changeListener.accept(cursor.standingName());
         }
     }
 

@@ -6,16 +6,21 @@ import static org.ldfi.targets.services.proxy.Sockets.writeText;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ldfi.ExpectedFailure;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StandingCallsTest {
+    private static final String FIRST_NAME = "store.get.events.since=";
+    private static final String LATER_NAME = "store.get.events.since=kqzx";
+
     @RegisterExtension
     final ProxyFixture fixture = new ProxyFixture();
 
@@ -36,32 +41,76 @@ class StandingCallsTest {
         assertThat(StandingCalls.differsOnlyInCursor(firstName, laterName)).isEqualTo(isCursor);
     }
 
-    @Test
-    @ExpectedFailure
-    void valueWithoutADigitIsACursor() {
-        assertThat(StandingCalls.differsOnlyInCursor("store.get.events.since=", "store.get.events.since=kqzx"))
-                .isTrue();
-    }
-
-    @Test
-    void longPollThatReopensWithAnotherCursorNeedsNoTraceContext() throws IOException {
-        ProxyFixture.Instance store = beginRun();
-        Socket caller = store.connectCaller();
-        Socket handler = store.acceptCaller();
-
-        for (String target : new String[] {"/events?since=0", "/events?since=17", "/events?since=18"}) {
-            writeText(caller, formatRequest(target, Map.of()));
-            Sockets.readHead(handler);
-            Sockets.passText(handler, caller, ProxyFixture.OK);
-        }
+    @ParameterizedTest
+    @CsvSource({
+        "/events?since=0 /events?since=17 /events?since=18",
+        "/events?since= /events?since=kqzx /events?since=a7f /events?since=wmfp",
+        "/events /events?since=kqzx /events?since=wmfp",
+        "/v/events/start /v/events/kqzx /v/events/a7f"
+    })
+    void longPollThatReopensWithAnotherCursorNeedsNoTraceContext(String targets) throws IOException {
+        sendPolls(targets);
 
         assertThat(fixture.run.getRecord().getUntracedCalls()).isEmpty();
         assertThat(fixture.proxies.pollUntracedCalls()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "/v/flags/wait, /v/flags/load",
+        "/flags?action=wait, /flags?action=load",
+        "/pods?watch=true, /pods?watch=false",
+        "/v/items/watch, /v/items/17"
+    })
+    void callAfterWhichThePollReturnsToItsFirstValueIsUntraced(String poll, String call) throws IOException {
+        sendPolls(String.join(" ", poll, call, poll, call));
+
+        assertThat(fixture.run.getRecord().getUntracedCalls()).containsExactly(formatName(call));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/events, /status", "/v/flags/wait, /v/items/load", "/flags?wait=20, /flags?wait=0"})
+    void otherEndpointIsUntracedAtOnce(String poll, String call) throws IOException {
+        sendPolls(poll + " " + call);
+
+        assertThat(fixture.run.getRecord().getUntracedCalls()).containsExactly(formatName(call));
+    }
+
+    @Test
+    void returnToTheFirstValueInvalidatesTheEarlierRuns() {
+        List<String> changedNames = new ArrayList<>();
+        TrafficProfile traffic = new TrafficProfile(changedNames::add);
+        traffic.markStanding(FIRST_NAME);
+        changedNames.clear();
+        StandingCalls calls = new StandingCalls();
+
+        calls.findStandingName(LATER_NAME, traffic, true);
+        calls.findStandingName(FIRST_NAME, traffic, true);
+
+        assertThat(changedNames).containsExactly(FIRST_NAME);
+        assertThat(calls.findStandingName(LATER_NAME, traffic, false)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fault", "abort", "start"})
+    void cursorMayStartAgain(String cause) {
+        fixture.traffic.markStanding(FIRST_NAME);
+        StandingCalls calls = new StandingCalls();
+        calls.findStandingName(LATER_NAME, fixture.traffic, false);
+
+        if (cause.equals("abort")) {
+            calls.recordAbort(FIRST_NAME);
+        } else if (cause.equals("start")) {
+            calls.recordSystemStart();
+        }
+        calls.findStandingName(FIRST_NAME, fixture.traffic, cause.equals("fault"));
+
+        assertThat(calls.findStandingName(LATER_NAME, fixture.traffic, false)).isEqualTo(FIRST_NAME);
+    }
+
     @Test
     void similarCallBesideTheOpenLongPollIsUntraced() throws IOException {
-        ProxyFixture.Instance store = beginRun();
+        ProxyFixture.Instance store = beginRun("/events?since=0");
 
         for (String target : new String[] {"/events?since=0", "/events?since=17"}) {
             writeText(store.connectCaller(), formatRequest(target, Map.of()));
@@ -71,9 +120,25 @@ class StandingCallsTest {
         assertThat(fixture.run.getRecord().getUntracedCalls()).containsExactly("store.events?since=17");
     }
 
-    private ProxyFixture.Instance beginRun() throws IOException {
+    /** Sends and answers each of {@code targets}, of which the first is a standing call. */
+    private void sendPolls(String targets) throws IOException {
+        ProxyFixture.Instance store = beginRun(targets.split(" ", 2)[0]);
+        Socket caller = store.connectCaller();
+        Socket handler = store.acceptCaller();
+        for (String target : targets.split(" ", -1)) {
+            writeText(caller, formatRequest(target, Map.of()));
+            Sockets.readHead(handler);
+            Sockets.passText(handler, caller, ProxyFixture.OK);
+        }
+    }
+
+    private static String formatName(String target) {
+        return "store" + target.replace('/', '.');
+    }
+
+    private ProxyFixture.Instance beginRun(String standingTarget) throws IOException {
         ProxyFixture.Instance store = fixture.startInstance("store.0", Protocol.HTTP);
-        fixture.traffic.markStanding("store.events?since=0");
+        fixture.traffic.markStanding(formatName(standingTarget));
         fixture.beginRun();
         return store;
     }
