@@ -8,4 +8,5 @@
 - **Test:** `CommandCampaignIT`, `ExemptMessagesTest`, `CausedMessagesTest`, `BackgroundCommandTest`.
 - **Cost and limits:** More points, and a second baseline. Messages of only some runs, and polls about as frequent as the request is long, still get no faults (`ProxyKnownIssuesTest`).
   Within one run, such a message equals a timer's in every byte, so the proxy cannot decide about it. If all were attempts, a fault would meet the timer's message in one run and none in the next,
-  and correct pools would be flaky. Repeating the statistical test for each fault set would find those that a fault always causes, at up to 15 more runs for each set. That was not built.
+  and correct pools would be flaky. Those that a fault always causes
+  are [attempts of its set](fault-caused-ping-gets-no-fault.md).

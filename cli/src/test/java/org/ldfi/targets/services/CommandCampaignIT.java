@@ -37,11 +37,30 @@ class CommandCampaignIT {
     void defectIsFoundAndReplays(String variant, String expectedName) throws IOException {
         runCampaign(variant).assertExitCode(ExitCode.FINDINGS);
 
+        assertOneSetReplays("reset:cache.0.tcp." + expectedName);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"retry, ping", "fallback, get"})
+    void pingOrPollThatOnlyAFaultCausesGetsItsOwnFault(String variant, String command) throws IOException {
+        runCampaign(variant, 2).assertExitCode(ExitCode.FINDINGS);
+
+        assertOneSetReplays("reset:cache.0.tcp.get");
+        assertThat(runLdfi("fault-sets", directory.resolve("out")).out())
+                .contains("reset:cache.0.tcp.get@1", "reset:cache.0.tcp." + command + ".extra-");
+    }
+
+    @Test
+    void toleratedFailureOfAPingThatOnlyAFaultCausesPasses() throws IOException {
+        runCampaign("tolerant-retry", 2).assertExitCode(ExitCode.OK);
+    }
+
+    private void assertOneSetReplays(String expectedPrefix) throws IOException {
         Path output = directory.resolve("out");
         assertThat(runLdfi("fault-sets", output).out().lines())
                 .singleElement()
                 .asString()
-                .startsWith("reset:cache.0.tcp." + expectedName);
+                .startsWith(expectedPrefix);
         String findingId =
                 CampaignDirectory.open(output).readResult().findings().get(0).id();
         runLdfi("replay", output, findingId).assertExitCode(ExitCode.OK);
@@ -67,6 +86,10 @@ class CommandCampaignIT {
     }
 
     private CommandResult runCampaign(String variant) throws IOException {
+        return runCampaign(variant, 1);
+    }
+
+    private CommandResult runCampaign(String variant, int maxFaultCount) throws IOException {
         Path file = Files.writeString(
                 Files.createDirectories(directory.resolve("system")).resolve("services.yaml"),
                 """
@@ -83,7 +106,7 @@ class CommandCampaignIT {
                 "run",
                 "--services",
                 file,
-                "--max-faults=1",
+                "--max-faults=" + maxFaultCount,
                 "--fault-kinds=reset",
                 "--max-duration=4m",
                 "--output",

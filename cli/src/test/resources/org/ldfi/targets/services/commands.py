@@ -41,7 +41,7 @@ def count_pipeline_replies() -> int:
 def send_polls() -> None:
     while True:
         time.sleep(POLL_PERIOD_SECONDS)
-        if VARIANT == "polled":
+        if VARIANT in ("polled", "fallback"):
             send_command("GET", "flags")
         elif VARIANT == "cursor":
             send_command("XREAD", "STREAMS", "events", str(len(served_paths)))
@@ -62,6 +62,10 @@ def serve_page() -> bool:
         return send_command("PING")
     if VARIANT == "polled":
         return send_command("GET", "flags")
+    if VARIANT == "fallback":
+        return send_command("GET", "banner") or send_command("GET", "flags")
+    if VARIANT in ("retry", "tolerant-retry"):
+        return send_command("GET", "banner") or send_command("PING") or VARIANT == "tolerant-retry"
     if VARIANT == "tables":
         session_key = "session:" + "".join(random.choices(string.ascii_lowercase, k=12))
         table_keys = (f"order:{len(served_paths)}", "price:1", "alice:cart", session_key)

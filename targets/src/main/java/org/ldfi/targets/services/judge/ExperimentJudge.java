@@ -206,6 +206,9 @@ public final class ExperimentJudge {
         List<Observation> observations = runs.listObservations();
         Decision decision = runs.decision();
         if (decision.isPass()) {
+            if (cache.extraMessages.learnCounts(experiment)) {
+                throw new OutdatedRunException();
+            }
             coldStarts.verifyPass(attempt, observations);
             cache.addReach(experiment, reachCollector.collectReach(experiment, observations, baseline, cache.routing));
         }

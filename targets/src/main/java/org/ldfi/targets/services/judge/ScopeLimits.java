@@ -37,7 +37,7 @@ final class ScopeLimits {
         if (file.hasTcpService()) {
             addLimit(
                     "background-messages",
-                    "pings, session settings and messages that resemble a poll, if only some runs send them to a TCP service");
+                    "pings, session settings and messages that resemble a poll, if only some runs of a fault set send them to a TCP service");
         }
         if (file.expectation().command() != null) {
             addLimit(

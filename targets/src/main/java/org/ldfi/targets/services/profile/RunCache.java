@@ -22,6 +22,7 @@ public final class RunCache {
 
     public final ReplicaRouting routing = new ReplicaRouting();
     public final SampledCalls sampledCalls = new SampledCalls();
+    public final ExtraMessages extraMessages = new ExtraMessages();
     public final CallAliases aliases;
 
     private final Map<Experiment, BaselineSlot> baselineSlots = new ConcurrentHashMap<>();

@@ -2,7 +2,9 @@ package org.ldfi.targets.services.proxy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.time.Duration;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,8 @@ import org.ldfi.model.FaultKind;
 abstract class ConnectionFaults implements Tunnel.Filter {
     /** Ends the name of a request's message that a poll sends too, so that it shifts the number of no other. */
     private static final String POLLED_SUFFIX = ".polled";
+    /** Precedes 16 bits of the text's hash in the name of a ping, session setting or poll that faults cause. */
+    private static final String EXTRA_INFIX = ".extra-";
 
     /** Spares the lookups of connections for one command. It is shorter than the quiet time that a run awaits after a handshake. */
     private static final long CALLER_LOOKUP_DELAY_MS = 100;
@@ -223,8 +227,11 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         if (!isIgnored && pollText == null) {
             return recordCommand(run, content.callName(), content);
         }
-        if (pollText != null && mayBeCaused && run.claimExemptMessage(pollText, traffic.getPeriod(pollText, true))) {
-            return recordCommand(run, content.callName() + POLLED_SUFFIX, content);
+        Attempt attempt = pollText != null && mayBeCaused
+                ? beginExemptMessage(run, content, pollText, POLLED_SUFFIX, traffic.getPeriod(pollText, true))
+                : null;
+        if (attempt != null) {
+            return attempt;
         }
         naming.recordBypass("", content.text());
         if (!isIgnored) {
@@ -247,26 +254,33 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         return run != null
                         && !naming.isIgnored(content.text())
                         && !naming.getTraffic().changingReplyTexts.contains(content.text())
-                        && run.claimExemptMessage(content.text(), null)
-                ? recordCommand(run, content.callName() + POLLED_SUFFIX, content)
+                ? beginExemptMessage(run, content, content.text(), POLLED_SUFFIX, null)
                 : null;
     }
 
     static boolean isPolled(Attempt attempt) {
-        return attempt.position.callName().contains(POLLED_SUFFIX);
+        String callName = attempt.position.callName();
+        return callName.contains(POLLED_SUFFIX) || callName.contains(EXTRA_INFIX);
     }
 
-    /** Returns the attempt of a ping or a session setting, or null unless each run of the request sends it. */
+    /** Returns the attempt of a ping, session setting or poll with {@code text}, or null unless the request or the faults of {@code run} cause it. */
+    private @Nullable Attempt beginExemptMessage(
+            Run run, MessageContent content, String text, String suffix, @Nullable Duration idlePeriod) {
+        String extraName = content.callName() + EXTRA_INFIX + HexFormat.of().toHexDigits((short) text.hashCode());
+        String callName = run.claimExemptMessage(text, content.callName() + suffix, extraName, idlePeriod);
+        return callName == null ? null : recordCommand(run, callName, content);
+    }
+
+    /** Returns the attempt of a ping or a session setting, or null unless each run of the experiment sends it. */
     final @Nullable Attempt beginPoolCommand(@Nullable Run run, MessageContent content) {
         TrafficProfile traffic = instance.route.naming().getTraffic();
         if (run == null) {
             instance.registry.recordIdleArrival(content.text(), traffic);
             return null;
         }
-        return !instance.route.naming().isIgnored(content.text())
-                        && run.claimExemptMessage(content.text(), traffic.getPeriod(content.text(), false))
-                ? recordCommand(run, content.callName(), content)
-                : null;
+        return instance.route.naming().isIgnored(content.text())
+                ? null
+                : beginExemptMessage(run, content, content.text(), "", traffic.getPeriod(content.text(), false));
     }
 
     private @Nullable Attempt recordCommand(Run run, String callName, MessageContent content) {

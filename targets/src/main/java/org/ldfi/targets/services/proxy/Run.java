@@ -181,23 +181,27 @@ public final class Run {
     }
 
     /**
-     * Returns whether the exempt message {@code text} is one of those that the request causes, and otherwise records its arrival.
+     * Returns the name of the exempt message {@code text}: {@code causedName} if the request causes it, or {@code extraName} if the faults
+     * do. Otherwise records its arrival, and returns null.
      *
      * @param idlePeriod null if no idle system sends it
      */
-    synchronized boolean claimExemptMessage(String text, @Nullable Duration idlePeriod) {
+    synchronized @Nullable String claimExemptMessage(
+            String text, String causedName, String extraName, @Nullable Duration idlePeriod) {
         int causedCount = plan.causedCountsByText().getOrDefault(text, 0);
-        if (causedCount > 0 && causedCountsByText.merge(text, 1, Integer::sum) <= causedCount) {
-            return true;
+        int attemptCount = causedCount + plan.countExtraAttempts(text, extraName);
+        int number = attemptCount == 0 ? 1 : causedCountsByText.merge(text, 1, Integer::sum);
+        if (number <= attemptCount) {
+            return number <= causedCount ? causedName : extraName;
         }
         if (exemptArrivals.size() < MAX_ATTEMPT_COUNT) {
             exemptArrivals.add(new ExemptArrival(text, getElapsedNanos(), idlePeriod));
         }
-        return false;
+        return null;
     }
 
     /** Returns the exempt messages that arrived while the request was being served, by their text. */
-    synchronized Map<String, ExemptMessages> countExemptMessages() {
+    public synchronized Map<String, ExemptMessages> countExemptMessages() {
         long endNanos = lastEventNanos + EXEMPT_MARGIN_NANOS;
         return exemptArrivals.stream()
                 .filter(arrival -> arrival.nanos() <= endNanos)

@@ -129,11 +129,19 @@ public final class RunExecutor {
             try {
                 sandbox.runReset(attempt.resetInterval());
                 settleTimes.pollStaleCall(registry);
-                run = registry.beginRun(
-                        new RunPlan(faults, lease.isExclusive(), backgroundCommands.getCausedCounts(experiment)));
+                run = registry.beginRun(new RunPlan(
+                        faults,
+                        lease.isExclusive(),
+                        backgroundCommands.getCausedCounts(experiment),
+                        attempt.cache().extraMessages.getCounts(experiment)));
                 prepareRequest(attempt, sandbox, run, mode);
                 transcript = sendSteps(sandbox, experiment, run, mode, attempt.environment().clock, 1);
                 recordBaselineCalls(attempt, experiment, mode, transcript);
+                if (transcript.failure() == null) {
+                    attempt.cache()
+                            .extraMessages
+                            .addRun(experiment, transcript.record().getFiredFaults(), run.countExemptMessages());
+                }
                 if (mode == RunMode.REPEATED) {
                     repeats = repeatSteps(attempt, sandbox, experiment, transcript);
                     transcript = repeats.get(repeats.size() - 1);

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 
 /** A ping, a session setting or a poll is an attempt as often as the request is known to cause it. */
@@ -43,6 +45,33 @@ class ExemptMessagesTest {
                 cache, command, Map.of(messagesByText.keySet().iterator().next(), 1));
 
         assertThat(attempts).map(CallRecord::path).containsExactly("cache.0.tcp." + expectedName);
+    }
+
+    @Test
+    void messageThatFaultsCauseIsAnAttemptAfterThoseOfTheRequestAndItsFaultNeedsNoCount() throws Exception {
+        ProxyFixture.Instance cache = fixture.startInstance("cache.0", Protocol.TCP);
+        sendTwice(cache, "PING", Map.of());
+        Map<String, Integer> counts = Map.of(
+                fixture.registry.getLatestExemptMessages().keySet().iterator().next(), 1);
+
+        List<CallRecord> attempts = sendTwice(cache, "PING", new RunPlan(FaultSet.EMPTY, true, counts, counts));
+        assertThat(attempts).hasSize(2).map(CallRecord::path).contains("cache.0.tcp.ping@1");
+        String extraPath = attempts.stream()
+                .map(CallRecord::path)
+                .filter(path -> path.matches("cache.0.tcp.ping.extra-\\p{XDigit}{4}@1"))
+                .findFirst()
+                .orElseThrow();
+
+        FaultSet faults = new FaultSet(List.of(new Fault(FaultKind.DROP_RESPONSE, extraPath)));
+        fixture.beginRun(new RunPlan(faults, true));
+        Socket caller = cache.connectCaller();
+        Socket handler = cache.acceptCaller();
+        passText(caller, handler, formatResp("SELECT", "1"));
+        passText(handler, caller, "+OK\r\n");
+        passText(caller, handler, formatResp("PING"));
+
+        assertThat(fixture.run.getRecord().getCalls()).map(CallRecord::path).containsExactly(extraPath);
+        assertThat(fixture.run.getRecord().getFiredFaults()).isEqualTo(faults);
     }
 
     @ParameterizedTest
@@ -89,7 +118,11 @@ class ExemptMessagesTest {
 
     private List<CallRecord> sendTwice(ProxyFixture.Instance cache, String command, Map<String, Integer> causedCounts)
             throws Exception {
-        fixture.beginRun(new RunPlan(FaultSet.EMPTY, true, causedCounts));
+        return sendTwice(cache, command, new RunPlan(FaultSet.EMPTY, true, causedCounts));
+    }
+
+    private List<CallRecord> sendTwice(ProxyFixture.Instance cache, String command, RunPlan plan) throws Exception {
+        fixture.beginRun(plan);
         Socket caller = cache.connectCaller();
         Socket handler = cache.acceptCaller();
         for (int index = 0; index < 2; index++) {
