@@ -129,19 +129,10 @@ public final class RunExecutor {
             try {
                 sandbox.runReset(attempt.resetInterval());
                 settleTimes.pollStaleCall(registry);
-                run = registry.beginRun(new RunPlan(
-                        faults,
-                        lease.isExclusive(),
-                        backgroundCommands.getCausedCounts(experiment),
-                        attempt.cache().extraMessages.getCounts(experiment)));
+                run = registry.beginRun(createPlan(attempt, lease, experiment));
                 prepareRequest(attempt, sandbox, run, mode);
                 transcript = sendSteps(sandbox, experiment, run, mode, attempt.environment().clock, 1);
-                recordBaselineCalls(attempt, experiment, mode, transcript);
-                if (transcript.failure() == null) {
-                    attempt.cache()
-                            .extraMessages
-                            .addRun(experiment, transcript.record().getFiredFaults(), run.countExemptMessages());
-                }
+                recordCalls(attempt, experiment, mode, run, transcript);
                 if (mode == RunMode.REPEATED) {
                     repeats = repeatSteps(attempt, sandbox, experiment, transcript);
                     transcript = repeats.get(repeats.size() - 1);
@@ -211,6 +202,24 @@ public final class RunExecutor {
                 runCheck,
                 Objects.equals(failure, transcript.failure()),
                 results.subList(0, Math.max(0, results.size() - 1)));
+    }
+
+    private RunPlan createPlan(ExperimentAttempt attempt, Lease lease, Experiment experiment) {
+        return new RunPlan(
+                experiment.faults(),
+                lease.isExclusive(),
+                backgroundCommands.getCausedCounts(experiment),
+                attempt.cache().extraMessages.getCounts(experiment));
+    }
+
+    private void recordCalls(
+            ExperimentAttempt attempt, Experiment experiment, RunMode mode, Run run, Transcript transcript) {
+        recordBaselineCalls(attempt, experiment, mode, transcript);
+        if (transcript.failure() == null) {
+            attempt.cache()
+                    .extraMessages
+                    .addRun(experiment, transcript.record().getFiredFaults(), run.countExemptMessages());
+        }
     }
 
     private void prepareRequest(ExperimentAttempt attempt, Sandbox sandbox, Run run, RunMode mode)
