@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -240,6 +241,98 @@ class RecoverySimulationTest {
         assertThat(result.failuresByFault()).containsKey(Fault.parse("crash:store.0"));
     }
 
+    /** With {@code replicaCount} 2 the failed request lacks the call to the other replica, and with 1 the call to the fallback. */
+    @ParameterizedTest
+    @CsvSource({"1, 3, 2", "1, 5, 2", "1, 5, 35", "1, 10, 10", "2, 3, 2", "2, 5, 2", "2, 5, 35", "2, 10, 10"})
+    void aPeriodicFailureAfterHealthChecksIsNoRetryBudget(int replicaCount, int period, int windowSeconds)
+            throws TargetException {
+        CampaignResult result = runMarkDownCampaign(replicaCount, windowSeconds, number -> number % period == 0);
+
+        assertThat(result.failuresByFault()).containsKey(Fault.parse("crash:store.0"));
+    }
+
+    @Test
+    void aFallbackThatLeaksAfterHealthChecksIsNoRetryBudget() throws TargetException {
+        assertThat(runMarkDownCampaign(1, 2, number -> number > 6).failuresByFault())
+                .containsKey(Fault.parse("crash:store.0"));
+    }
+
+    /** {@code fails} gets the number of each request that the process serves while its health checks have marked {@code store.0} down. */
+    private CampaignResult runMarkDownCampaign(int replicaCount, int windowSeconds, IntPredicate fails)
+            throws TargetException {
+        SystemSpec spec = createSpec(replicaCount, Duration.ofSeconds(windowSeconds));
+        return runCampaign(spec, "", system -> new SimulatedFront(system, spec) {
+            private int missedCount;
+            private int fallbackCount;
+
+            {
+                checkHealth();
+            }
+
+            private void checkHealth() {
+                scheduleTask(Duration.ofMillis(300), () -> {
+                    missedCount = system.sendCall("store.0", "/health", null) == OK ? 0 : missedCount + 1;
+                    checkHealth();
+                });
+            }
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                if (missedCount < 5 || system.sendCall("store.0", "/health", null) == OK) {
+                    missedCount = 0;
+                    system.sendCall("store.0", "/item", context);
+                } else if (fails.test(++fallbackCount)) {
+                    return ERROR;
+                } else {
+                    system.sendCall(replicaCount == 1 ? "backup.0" : "store.1", "/item", context);
+                }
+                return OK;
+            }
+        });
+    }
+
+    /** The budget allows {@code retryLimit} retries within {@code renewalMs}. With {@code hasBreaker}, five failed requests in a row open a breaker. */
+    @ParameterizedTest
+    @CsvSource({
+        "1, 1, 60000, 2, false",
+        "1, 3, 60000, 35, true",
+        "1, 10, 1000, 2, false",
+        "2, 1, 60000, 2, false",
+        "2, 3, 60000, 2, true",
+        "2, 3, 5000, 10, false",
+        "2, 10, 60000, 35, false"
+    })
+    void aSpentRetryBudgetPasses(int replicaCount, int retryLimit, int renewalMs, int windowSeconds, boolean hasBreaker)
+            throws TargetException {
+        SystemSpec spec = createSpec(replicaCount, Duration.ofSeconds(windowSeconds));
+
+        assertPass(runCampaign(spec, "", system -> new SimulatedFront(system, spec) {
+            private int requestCount;
+            private int retryCount;
+            private int failureCount;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                if (hasBreaker && failureCount == 5) {
+                    return ERROR;
+                }
+                int index = requestCount++ % replicaCount;
+                boolean hasPassed = system.sendCall("store." + index, "/item", context) == OK;
+                if (!hasPassed && retryCount < retryLimit) {
+                    retryCount++;
+                    scheduleTask(Duration.ofMillis(renewalMs), () -> retryCount--);
+                    String instance = replicaCount == 1 ? "backup.0" : "store." + (1 - index);
+                    hasPassed = system.sendCall(instance, "/item", context) == OK;
+                }
+                failureCount = hasPassed ? 0 : failureCount + 1;
+                if (failureCount == 5) {
+                    scheduleTask(Duration.ofSeconds(30), () -> failureCount = 0);
+                }
+                return hasPassed ? OK : ERROR;
+            }
+        }));
+    }
+
     /** The check counts the queued orders since the reset. */
     @Test
     void aCheckThatReliesOnTheResetIsNoFinding() throws TargetException {
@@ -438,6 +531,20 @@ class RecoverySimulationTest {
                 SystemSpec.Behavior.NO_FALLBACK,
                 isDefective,
                 threshold,
+                window,
+                window,
+                Duration.ofSeconds(1),
+                0,
+                false,
+                false);
+    }
+
+    private static SystemSpec createSpec(int replicaCount, Duration window) {
+        return new SystemSpec(
+                1,
+                replicaCount == 1 ? SystemSpec.Behavior.NO_FALLBACK : SystemSpec.Behavior.NO_FAILOVER,
+                false,
+                1,
                 window,
                 window,
                 Duration.ofSeconds(1),

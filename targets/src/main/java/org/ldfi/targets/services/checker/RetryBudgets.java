@@ -11,7 +11,26 @@ import org.ldfi.targets.services.history.Observation;
 
 /** Tells a spent retry budget from a defect that needs a lasting fault. Both fail one of several consecutive requests under that fault. */
 public final class RetryBudgets {
+    /** A survey of consecutive requests has room for a failure at the end of a burst, and for a second burst after it. */
+    public static final int SURVEY_RUN_COUNT = 2 * RepeatPolicy.DETECTION_PASS_COUNT;
+
     private RetryBudgets() {}
+
+    /**
+     * Returns whether the failures of {@code survey} come much more often once they have begun, as they do when a budget is spent. A periodic or
+     * random failure is about as rare after its first occurrence as before it. {@code earlierPassCount} passes preceded the failure of another series.
+     */
+    public static boolean isSpentBudget(int earlierPassCount, List<Observation> survey) {
+        int firstIndex =
+                (int) survey.stream().takeWhile(run -> run.failure() == null).count();
+        List<Observation> laterRuns = survey.subList(Math.min(firstIndex + 1, survey.size()), survey.size());
+        long failureCount =
+                laterRuns.stream().filter(run -> run.failure() != null).count();
+        double passesPerFailure = (laterRuns.size() - failureCount) / (failureCount + 1.0);
+        int passCount = Math.min(earlierPassCount, firstIndex);
+        // The first bound excludes a short period, and the second most random failures.
+        return failureCount > 0 && passesPerFailure < Math.min(passCount - 0.5, (passCount + 1) / 2.0);
+    }
 
     /** Returns whether {@code failedRun} reports an error, and lacks a call that another replica of a faulted service has answered in {@code earlierRuns}. */
     public static boolean hasOmittedRetry(Observation failedRun, List<Observation> earlierRuns) {

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
@@ -200,7 +201,17 @@ final class RecoveryCheck {
             }
             return new QuiescenceResult.Failed(failure.run(), true, null);
         }
-        if (watch.mode() == RunMode.BURST && !failsAlike(series, sendSeries(true, null))) {
+        if (DelayedRuns.hasOnlyInstanceFaults(watch.getFaults())) {
+            List<Observation> survey = sendSurvey();
+            Observation lastRun = survey.get(survey.size() - 1);
+            if (lastRun.failure() != null && lastRun.failure().isExit()) {
+                return new QuiescenceResult.Failed(lastRun, true, null);
+            }
+            if (!RetryBudgets.isSpentBudget(series.results().size() - 1, survey)) {
+                return new QuiescenceResult.Failed(
+                        seen.run(), survey.stream().anyMatch(run -> run.failure() != null), null);
+            }
+        } else if (!failsAlike(series, sendSeries(true, null))) {
             // The failure comes at random, and so needs no earlier request.
             return new QuiescenceResult.Failed(seen.run(), false, null);
         }
@@ -287,6 +298,28 @@ final class RecoveryCheck {
         }
     }
 
+    /** Sends the requests with the faults of the watch to a new system, and goes on after they have begun to fail. */
+    private List<Observation> sendSurvey()
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        if (watch.mode() == RunMode.REPEATED) {
+            executor.executeScenario(watch.createSetup(true, driver.hasRestartableState()));
+            Observation lastRun = driver.executeRun(watch.getFaults(), RunMode.SURVEYED);
+            return Stream.concat(
+                            driver.getLatestResult().earlierResults().stream().map(RunResult::run), Stream.of(lastRun))
+                    .toList();
+        }
+        Series series = sendSeries(true, null);
+        List<Observation> runs = new ArrayList<>(series.listRuns());
+        long startNanos = environment.time.getNanos();
+        while (series.getLastRun().failure() != null
+                && runs.size() < RetryBudgets.SURVEY_RUN_COUNT
+                && environment.time.measureTimeSince(startNanos).compareTo(BURST_TIME_LIMIT) < 0
+                && lease.sandbox().isHealthy()) {
+            runs.add(driver.continueBurst(watch.getFaults()));
+        }
+        return runs;
+    }
+
     private boolean needsRun(Series series, @Nullable Series pacingSeries) {
         return pacingSeries != null
                 ? series.results().size() < pacingSeries.results().size()
@@ -356,14 +389,20 @@ final class RecoveryCheck {
         if (failedRun.failure() == null
                 || !DelayedRuns.hasOnlyInstanceFaults(watch.getFaults())
                 || RetryBudgets.hasOmittedRetry(failedRun, series.listRuns())
-                || driver.continueBurst(watch.getFaults()).failure() == null) {
+                || passesUnderFaults()) {
             return null;
         }
         attempt.awaitTime(driver.getRecoveryTimeout());
-        return lease.sandbox().isHealthy()
-                        && driver.continueBurst(watch.getFaults()).failure() == null
-                ? null
-                : new FailedRun(failedRun);
+        return lease.sandbox().isHealthy() && passesUnderFaults() ? null : new FailedRun(failedRun);
+    }
+
+    /** Sends one more request like those of the series. A fallback may serve only an instance that health checks have marked down. */
+    private boolean passesUnderFaults()
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        Observation run = watch.mode() == RunMode.REPEATED
+                ? driver.executeRun(watch.getFaults(), RunMode.DELAYED)
+                : driver.continueBurst(watch.getFaults());
+        return run.failure() == null;
     }
 
     /** Sends as many requests as {@code pacingSeries} and its test have had, and lasts until the failure of {@code seen} began. A failure must recur. */

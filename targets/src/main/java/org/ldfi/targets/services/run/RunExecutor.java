@@ -19,6 +19,7 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Results;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.services.checker.RepeatPolicy;
+import org.ldfi.targets.services.checker.RetryBudgets;
 import org.ldfi.targets.services.config.RequestTemplate;
 import org.ldfi.targets.services.config.ServicesFile;
 import org.ldfi.targets.services.history.Call;
@@ -133,8 +134,8 @@ public final class RunExecutor {
                 prepareRequest(attempt, sandbox, run, mode);
                 transcript = sendSteps(sandbox, experiment, run, mode, attempt.environment().clock, 1);
                 recordCalls(attempt, experiment, mode, run, transcript);
-                if (mode == RunMode.REPEATED) {
-                    repeats = repeatSteps(attempt, sandbox, experiment, transcript);
+                if (mode.repeatsDelayedRequest()) {
+                    repeats = repeatSteps(attempt, sandbox, experiment, transcript, mode);
                     transcript = repeats.get(repeats.size() - 1);
                 } else if (mode == RunMode.HELD && transcript.failure() == null) {
                     holdFaults(attempt, sandbox, run, transcript.record());
@@ -183,7 +184,7 @@ public final class RunExecutor {
         List<RunResult> results = repeats.stream()
                 .map(repeat -> createResult(sandbox, experiment, repeat))
                 .toList();
-        RunResult violation = failure == null ? checkRepeats(attempt, results) : null;
+        RunResult violation = failure == null && mode == RunMode.REPEATED ? checkRepeats(attempt, results) : null;
         if (violation != null) {
             return violation;
         } else if (failure != null) {
@@ -227,7 +228,7 @@ public final class RunExecutor {
         if (mode.keepsHungConnections()) {
             // The check may use the same connection to a database as the request.
             sandbox.keepHungConnections(run, !checks.usesTcpProxy());
-        } else if (mode == RunMode.DELAYED || mode == RunMode.REPEATED) {
+        } else if (mode == RunMode.DELAYED || mode.repeatsDelayedRequest()) {
             attempt.awaitTime(file.timing().lateWindow());
         }
     }
@@ -260,23 +261,23 @@ public final class RunExecutor {
                 List.of(callName), " (it had that of an earlier request)", "pass each request's own trace context on");
     }
 
-    /** Repeats the request of {@code first} while the faults of its run last. Returns the transcripts up to the first with a failure. */
+    /** Repeats the request of {@code first} while the faults of its run last. Unless {@code mode} is a survey, the first failure ends that. */
     private List<Transcript> repeatSteps(
-            ExperimentAttempt attempt, Sandbox sandbox, Experiment experiment, Transcript first)
+            ExperimentAttempt attempt, Sandbox sandbox, Experiment experiment, Transcript first, RunMode mode)
             throws TargetException, IOException, InterruptedException {
-
+        boolean isSurvey = mode == RunMode.SURVEYED;
         ActiveClock clock = attempt.environment().clock;
         long endNanos = clock.getNanos() + RepeatPolicy.TIME_LIMIT.toNanos();
         List<Transcript> transcripts = new ArrayList<>(List.of(first));
         for (int count = 1;
-                count < RepeatPolicy.DETECTION_PASS_COUNT
-                        && transcripts.get(count - 1).failure() == null
+                count < (isSurvey ? RetryBudgets.SURVEY_RUN_COUNT : RepeatPolicy.DETECTION_PASS_COUNT)
+                        && (isSurvey || transcripts.get(count - 1).failure() == null)
                         && endNanos - clock.getNanos() > 0;
                 count++) {
             attempt.checkCurrent();
             Run repeat = sandbox.getRegistry().beginRun(new RunPlan(experiment.faults(), false));
             try {
-                transcripts.add(sendSteps(sandbox, experiment, repeat, RunMode.REPEATED, clock, count + 1));
+                transcripts.add(sendSteps(sandbox, experiment, repeat, mode, clock, count + 1));
             } finally {
                 sandbox.getRegistry().removeRun(repeat);
             }
@@ -309,7 +310,7 @@ public final class RunExecutor {
     }
 
     private static boolean hasFirstCheck(ExperimentAttempt attempt, FaultSet faults, RunMode mode, Check runCheck) {
-        return mode != RunMode.REPEATED
+        return !mode.repeatsDelayedRequest()
                 && !(mode == RunMode.HELD && attempt.hasExpiredCheck(mode, runCheck.getAge()))
                 && !(attempt.defersCheck() && faults.equals(attempt.experiment().faults()));
     }
@@ -481,7 +482,7 @@ public final class RunExecutor {
             time.sleep(settleTime);
             isSettled = settler.awaitWork(run, settleTime, workTimeout, failure == null);
         }
-        if (awaitsLateWork && mode != RunMode.EXPLORATORY && mode != RunMode.HELD && mode != RunMode.REPEATED) {
+        if (awaitsLateWork && mode != RunMode.EXPLORATORY && mode != RunMode.HELD && !mode.repeatsDelayedRequest()) {
             settleTimes.addRun(run.getId(), new SettleTimes.EndedRun(experiment, settleTime, isSettled, pausedNanos));
         }
         if (!isSettled && !involvesFaults && failure == null) {

@@ -12,6 +12,8 @@ public enum RunMode {
     DELAYED,
     /** As {@link #DELAYED}, but its request is repeated while the faults last. It stands for the first request whose response or check fails. */
     REPEATED,
+    /** As {@link #REPEATED}, but the requests go on after a failure, and have no check. It stands for the last of them. */
+    SURVEYED,
 
     /** As {@link #JUDGED}, but a connection on which a caller awaits a dropped message stays open after the run. */
     UNREPAIRED,
@@ -31,7 +33,12 @@ public enum RunMode {
 
     /** Returns whether several requests with faults follow each other. */
     public boolean repeatsRequest() {
-        return this == REPEATED || this == BURST;
+        return repeatsDelayedRequest() || this == BURST;
+    }
+
+    /** Returns whether its requests all follow one window in which its faults have lasted. */
+    public boolean repeatsDelayedRequest() {
+        return this == REPEATED || this == SURVEYED;
     }
 
     public boolean keepsHungConnections() {

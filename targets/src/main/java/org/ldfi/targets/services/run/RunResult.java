@@ -9,6 +9,6 @@ import org.ldfi.targets.services.run.CheckRunner.Check;
  *
  * @param check is set even if the run did not get as far as the check
  * @param hasPassedCheck whether nothing but the response of the run has failed
- * @param earlierResults the passing requests that a {@link RunMode#REPEATED} run has sent before this one
+ * @param earlierResults the requests that a {@link RunMode#REPEATED} or {@link RunMode#SURVEYED} run has sent before this one
  */
 public record RunResult(Observation run, Check check, boolean hasPassedCheck, List<RunResult> earlierResults) {}
