@@ -73,20 +73,6 @@ public final class RunExecutor {
     /** The statuses that steps have had without faults, each as a list of the experiment, the step's number and the status. */
     private final Set<List<Object>> faultFreeStatuses = ConcurrentHashMap.newKeySet();
 
-    private record Transcript(
-            String runId,
-            List<Response> responses,
-            @Nullable Failure failure,
-            RunRecord record,
-            long startTimeNanos,
-            long durationNanos,
-            boolean hasStall,
-            int requestCount) {
-        Response getLastResponse() {
-            return responses.get(responses.size() - 1);
-        }
-    }
-
     RunExecutor(
             ServicesFile file,
             ServiceHost host,
@@ -344,7 +330,7 @@ public final class RunExecutor {
     private Observation createObservation(Transcript transcript, FaultSet faults, @Nullable Failure failure) {
         RunRecord record = transcript.record();
         return new Observation(
-                createEntryCall(transcript),
+                transcript.createEntryCall(file),
                 UnreachedClientSteps.appendSteps(
                         EvidenceBuilder.describeSteps(record.getClientCalls(), transcript.responses()),
                         file.steps(),
@@ -579,30 +565,5 @@ public final class RunExecutor {
                         null,
                         "the handler of " + record.getUnfinishedPath() + " had not ended at the request's timeout",
                         "raise the request's timeout_ms");
-    }
-
-    private Call createEntryCall(Transcript transcript) {
-        String statuses = transcript.responses().stream()
-                .map(response -> Integer.toString(response.status()))
-                .collect(Collectors.joining(" "));
-        String bodies = transcript.responses().stream()
-                .map(response -> MessageMasks.maskBody(response.body()))
-                .collect(Collectors.joining("\n"));
-        return new Call(
-                "",
-                "request",
-                file.getService(file.steps().get(0).service()).formatInstanceName(0),
-                null,
-                statuses,
-                statuses,
-                0,
-                transcript.durationNanos(),
-                transcript.durationNanos(),
-                file.steps().stream()
-                        .map(step -> file.getService(step.service()).formatInstanceName(0))
-                        .collect(Collectors.joining(" ")),
-                bodies,
-                0,
-                transcript.record().getCalls().stream().map(Call::of).toList());
     }
 }
