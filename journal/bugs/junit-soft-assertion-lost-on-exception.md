@@ -10,6 +10,6 @@ Found by an independent model tester. It was a regression of the hooks in test l
 
 **Rejected.** Excusing nothing in that catch block would keep the error even when `assertThrows` expects the one of `assertAll`.
 
-**Not covered.** The hooks are for AssertJ's collector only. The soft assertions of other libraries were not tested.
+**TestNG.** Its `SoftAssert` lost errors in the same way, and has the same two hooks now. The soft assertions of other libraries were not tested.
 
-**Test.** `EscapesTest.softAssertionFailsTheRunWithoutAssertAll`.
+**Test.** `EscapesTest.softAssertionFailsTheRunWithoutAssertAll`, `.softAssertionOfTestNgFailsTheRunUnlessItsErrorIsExpected`.

@@ -39,8 +39,10 @@ final class ClassRewriter {
     private static final String BULKHEAD_CLASS = SharedObjects.BULKHEAD_CLASS.replace('.', '/');
     private static final String METRICS_CLASS = "io/github/resilience4j/circuitbreaker/internal/CircuitBreakerMetrics";
     private static final String SOFT_COLLECTOR_CLASS = "org/assertj/core/api/DefaultAssertionErrorCollector";
+    private static final String TESTNG_SOFT_ASSERT_CLASS = "org/testng/asserts/SoftAssert";
     private static final String THREAD_CLASS = "java/lang/Thread";
     private static final String OBJECT = "Ljava/lang/Object;";
+    private static final String SUPPLIER = "Ljava/util/function/Supplier;";
     private static final String STRING = "Ljava/lang/String;";
 
     /** The value is a method of {@link ClockHooks} with the same operands. Most are native, so the {@link JdkRewriter} cannot change them. */
@@ -61,6 +63,12 @@ final class ClassRewriter {
 
     private static final Pattern UNSUPPORTED_POLICY_METHOD =
             Pattern.compile(".*/(\\w+RateLimiter\\.(acquire|reserve)Permission|FixedThreadPoolBulkhead\\.submit)");
+    /** A method such as {@code Optional.orElseThrow}, with its descriptor. Its class need not have hooks. */
+    private static final Pattern SUPPLIED_THROW_METHOD =
+            Pattern.compile("\\w*[oO]r(Else)?Throw\\(.*Ljava/util/function/Supplier;\\).*");
+
+    private static final Pattern FAILING_FUTURE_METHOD =
+            Pattern.compile("(completeExceptionally|failedFuture|failedStage)\\(Ljava/lang/Throwable;\\).*");
     private static final Pattern LOGGER_TYPE = Pattern.compile(
             "L(org/(slf4j|apache/(logging|log4j|commons/logging))/|java/util/logging/|java/lang/System\\$Logger).*");
 
@@ -120,6 +128,11 @@ final class ClassRewriter {
                         instruction,
                         new InsnNode(Opcodes.DUP),
                         callHook(StateHooks.class, "recordThrow", "(" + OBJECT + ")V"));
+            } else if (isReadOfSoftErrors(instruction)) {
+                insertBefore(
+                        instruction,
+                        new InsnNode(Opcodes.DUP),
+                        callHook(StateHooks.class, "recordSoftErrorsRead", "(Ljava/lang/Iterable;)V"));
             } else {
                 rewriteInstruction(instruction);
             }
@@ -139,7 +152,10 @@ final class ClassRewriter {
 
     /** Returns whether a catch block for {@code type} decides about a failed assertion, as that of {@code assertThrows} does. */
     private boolean expectsAssertion(String type) {
-        return scope == Scope.TEST_LIBRARY || (scope == Scope.LIBRARY && type.contains("Assertion"));
+        return scope == Scope.TEST_LIBRARY
+                || (scope == Scope.LIBRARY
+                        && type.contains("Assertion")
+                        && !className.equals(TESTNG_SOFT_ASSERT_CLASS));
     }
 
     private void rewriteCatchBlock(LabelNode label) {
@@ -163,8 +179,16 @@ final class ClassRewriter {
             insertBefore(
                     first,
                     new VarInsnNode(Opcodes.ALOAD, argumentIndex),
-                    callHook(StateHooks.class, "recordSoftErrorsRead", "(Ljava/util/List;)V"));
+                    callHook(StateHooks.class, "recordSoftErrorsRead", "(Ljava/lang/Iterable;)V"));
         }
+    }
+
+    /** Returns whether {@code instruction} begins the loop in which TestNG's {@code assertAll} reads the collected errors. */
+    private boolean isReadOfSoftErrors(AbstractInsnNode instruction) {
+        return className.equals(TESTNG_SOFT_ASSERT_CLASS)
+                && method.name.equals("assertAll")
+                && instruction instanceof MethodInsnNode call
+                && call.name.equals("iterator");
     }
 
     private void rewriteInstruction(AbstractInsnNode instruction) {
@@ -258,6 +282,14 @@ final class ClassRewriter {
     }
 
     private void rewriteCall(MethodInsnNode call) {
+        if (hasAssertions
+                && SUPPLIED_THROW_METHOD.matcher(call.name + call.desc).matches()) {
+            insertBefore(call, callHook(StateHooks.class, "watchSupplier", "(" + SUPPLIER + ")" + SUPPLIER));
+        } else if (scope == Scope.PROJECT
+                && FAILING_FUTURE_METHOD.matcher(call.name + call.desc).matches()) {
+            insertBefore(
+                    call, new InsnNode(Opcodes.DUP), callHook(StateHooks.class, "recordThrow", "(" + OBJECT + ")V"));
+        }
         Handle hook = call.getOpcode() == Opcodes.INVOKESPECIAL
                 ? null
                 : findClockHook(call.owner, call.name, call.desc, call.getOpcode() == Opcodes.INVOKESTATIC);

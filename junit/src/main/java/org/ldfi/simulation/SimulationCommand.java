@@ -49,13 +49,15 @@ public final class SimulationCommand {
         constructor.setAccessible(true);
         method.setAccessible(true);
         Object instance = constructor.newInstance();
-        return new SimulationTarget(simulation -> {
-            try {
-                method.invoke(instance, simulation);
-            } catch (ReflectiveOperationException e) {
-                throw new IllegalStateException(method + " has failed", e);
-            }
-        });
+        return new SimulationTarget(
+                simulation -> {
+                    try {
+                        method.invoke(instance, simulation);
+                    } catch (ReflectiveOperationException e) {
+                        throw new IllegalStateException(method + " has failed", e);
+                    }
+                },
+                VirtualClock.createFixedClock());
     }
 
     static void serveExperiments(

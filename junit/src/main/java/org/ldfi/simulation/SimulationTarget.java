@@ -32,7 +32,7 @@ public final class SimulationTarget implements Target {
     private final Consumer<Simulation> definition;
     private final RecentRuns recentRuns = new RecentRuns();
     private final CounterNameCheck counterNames = new CounterNameCheck();
-    private final VirtualClock clock = VirtualClock.readSystemClocks();
+    private final VirtualClock baseClock;
     private final AtomicReference<@Nullable AbortedRun> firstAbortedRun = new AtomicReference<>();
     private final Map<Thread, Experiment> runningExperimentsByThread = new ConcurrentHashMap<>();
     private volatile @Nullable AbortedRun interruptedRun;
@@ -57,6 +57,11 @@ public final class SimulationTarget implements Target {
 
     /** {@code definition} fills a new simulation for each run. */
     public SimulationTarget(Consumer<Simulation> definition) {
+        this(definition, VirtualClock.readSystemClocks());
+    }
+
+    SimulationTarget(Consumer<Simulation> definition, VirtualClock baseClock) {
+        this.baseClock = baseClock;
         Instrumenter.installTransformer();
         this.definition = definition;
     }
@@ -149,9 +154,10 @@ public final class SimulationTarget implements Target {
         Consumer<Throwable> abortListener =
                 cause -> firstAbortedRun.compareAndSet(null, new AbortedRun(experiment, cause));
         runningExperimentsByThread.put(Thread.currentThread(), experiment);
+        VirtualClock clock = baseClock.withPhase(experiment.seed());
         VirtualClock.CURRENT.set(clock);
         try {
-            Passes passes = repeatPasses(experiment, abortListener);
+            Passes passes = repeatPasses(experiment, clock, abortListener);
             Instrumenter.checkFailure();
             passes.last().exceptions.stream()
                     .flatMap(exception -> Failures.listThrowables(exception).stream())
@@ -168,7 +174,7 @@ public final class SimulationTarget implements Target {
         }
     }
 
-    private Passes repeatPasses(Experiment experiment, Consumer<Throwable> abortListener) {
+    private Passes repeatPasses(Experiment experiment, VirtualClock clock, Consumer<Throwable> abortListener) {
         Timeline timeline = new Timeline();
         SimulationRun first = null;
         for (int passCount = 0; passCount < MAX_PASS_COUNT; passCount++) {

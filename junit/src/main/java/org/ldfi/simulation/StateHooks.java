@@ -1,6 +1,7 @@
 package org.ldfi.simulation;
 
-import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,18 @@ public final class StateHooks {
         }
     }
 
+    /** Returns a supplier that records the result of {@code supplier} as thrown. */
+    public static @Nullable Supplier<?> watchSupplier(@Nullable Supplier<?> supplier) {
+        if (supplier == null || SimulationRun.CURRENT_CONTEXT.get() == null) {
+            return supplier;
+        }
+        return () -> {
+            Object thrown = supplier.get();
+            recordThrow(thrown);
+            return thrown;
+        };
+    }
+
     /** An assertion such as {@code assertThrows} or {@code anySatisfy} has caught {@code caught}, and throws an error if that is a failure. */
     public static void recordCatch(Object caught) {
         CallContext context = SimulationRun.CURRENT_CONTEXT.get();
@@ -72,9 +85,9 @@ public final class StateHooks {
         }
     }
 
-    /** AssertJ passes the {@code errors} of soft assertions to a caller such as {@code assertAll}, which throws a new error for them. */
-    public static void recordSoftErrorsRead(List<?> errors) {
-        errors.forEach(StateHooks::recordCatch);
+    /** A method such as {@code assertAll} reads the {@code errors} of soft assertions, or the map entries with those keys, and throws a new error. */
+    public static void recordSoftErrorsRead(Iterable<?> errors) {
+        errors.forEach(error -> recordCatch(error instanceof Map.Entry<?, ?> entry ? entry.getKey() : error));
     }
 
     private static boolean isInspectingSpy() {

@@ -28,9 +28,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Timer;
 import java.util.TimerTask;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -62,6 +65,7 @@ import org.mockito.AdditionalAnswers;
 import org.mockito.MockedStatic;
 import org.mockito.Mockito;
 import org.slf4j.fixtures.BlockingAppender;
+import org.testng.asserts.SoftAssert;
 
 /** Clocks, threads, state and errors that a handler reaches without its {@link CallContext}. */
 class EscapesTest {
@@ -213,6 +217,36 @@ class EscapesTest {
                             .response())
                     .isEqualTo("ok");
         }
+    }
+
+    @Test
+    void seedAloneSelectsTheFractionOfASecondAtWhichTheClocksStart() {
+        Supplier<Handler> handler =
+                () -> context -> Instant.now().getNano() + " " + Math.floorMod(System.nanoTime(), 1_000_000_000);
+
+        assertThat(runService(handler)).isEqualTo(runService(handler));
+    }
+
+    @Test
+    void assertionErrorThatTheJdkThrowsFailsTheRun() {
+        List<Runnable> assertions = List.of(
+                () -> Optional.empty().orElseThrow(AssertionError::new),
+                () -> OptionalInt.empty().orElseThrow(() -> new AssertionError("no rate")),
+                () -> CompletableFuture.failedFuture(new AssertionError()).join());
+        for (Runnable assertion : assertions) {
+            assertThat(runBehindFallback(context -> CompletableFuture.runAsync(assertion, Runnable::run)
+                                    .handle((result, error) -> "ok")
+                                    .join())
+                            .reason())
+                    .contains("failed assertions");
+        }
+        assertThat(runBehindFallback(context -> {
+                            assertThrows(AssertionError.class, assertions.get(0)::run);
+                            assertThrows(CompletionException.class, assertions.get(2)::run);
+                            return Optional.of("ok").orElseThrow(AssertionError::new);
+                        })
+                        .passed())
+                .isTrue();
     }
 
     @Test
@@ -463,6 +497,24 @@ class EscapesTest {
                             .passed())
                     .isTrue();
         }
+    }
+
+    @Test
+    void softAssertionOfTestNgFailsTheRunUnlessItsErrorIsExpected() {
+        assertThat(runBehindFallback(context -> {
+                            new SoftAssert().assertEquals(1, 0);
+                            throw new IllegalStateException();
+                        })
+                        .reason())
+                .contains("failed assertions");
+        assertThat(runBehindFallback(context -> {
+                            SoftAssert softly = new SoftAssert();
+                            softly.assertEquals(1, 0);
+                            assertThrows(AssertionError.class, softly::assertAll);
+                            return "ok";
+                        })
+                        .passed())
+                .isTrue();
     }
 
     @Test

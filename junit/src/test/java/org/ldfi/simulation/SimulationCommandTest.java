@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,23 @@ class SimulationCommandTest {
                             .reason())
                     .contains("a quote needs a rate");
         }
+    }
+
+    @Test
+    @Timeout(300)
+    void commandStartsItsClockAtAFixedDate() throws Exception {
+        try (TargetFactory factory = createFactory(getClass(), "defineTimestamp");
+                Target target = factory.openTarget()) {
+            assertThat(target.run(new Experiment(1, Request.EMPTY, FaultSet.of()))
+                            .reason())
+                    .contains("at 2026-01-01T12:00:00.");
+        }
+    }
+
+    void defineTimestamp(Simulation simulation) {
+        simulation.setClient(context -> {
+            throw new IllegalStateException("at " + Instant.now());
+        });
     }
 
     void defineAssertion(Simulation simulation) {
