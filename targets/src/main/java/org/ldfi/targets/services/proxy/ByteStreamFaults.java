@@ -33,6 +33,9 @@ final class ByteStreamFaults extends ConnectionFaults {
     private static final Pattern STREAMING_COMMAND =
             Pattern.compile("(?is)\\*[0-9]\r\n\\S+\r\n(?:p?sync|monitor)\r\n|...\0[\\x12\\x1e]");
 
+    /** The replies to pings that share a packet with another reply only in some runs. */
+    private static final Pattern PING_REPLIES = Pattern.compile("\\A(?:\\+PONG\r\n)++|(?<=\n)(?:\\+PONG\r\n)++\\z");
+
     /** The parts of one reply follow each other sooner, so later bytes in an unknown protocol are a push. */
     private static final long REPLY_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -304,7 +307,11 @@ final class ByteStreamFaults extends ConnectionFaults {
         if (command == null || precedesRun(command, run)) {
             return null;
         }
-        String reply = encodeIds(deliveryName + " " + command.name(), replySample);
+        String ownSample = PING_REPLIES.matcher(replySample).replaceAll("");
+        if (ownSample.isEmpty()) {
+            return null;
+        }
+        String reply = encodeIds(deliveryName + " " + command.name(), ownSample);
         if (!isPoll && run == null && !instance.registry.hasServedRequest()) {
             // The command may yet prove to be a poll with an id.
             beginReply(null, createReplyContent(command, command.name(), reply), false);

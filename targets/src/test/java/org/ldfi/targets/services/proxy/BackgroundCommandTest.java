@@ -42,6 +42,21 @@ class BackgroundCommandTest {
                 .containsExactly(expectedNames == null ? new String[0] : expectedNames.split(" "));
     }
 
+    @ParameterizedTest
+    @CsvSource({"$-1|+PONG|, 0", "+PONG|$-1|, 0", "+PONG|, 0", "$2|on|+PONG|, 1"})
+    void replyToAPingBesideThatToAPollIsNoDelivery(String replies, int expectedCount) throws Exception {
+        listAttempts(fixture, "GET flags", "GET flags");
+        ProxyFixture.Instance cache = fixture.startInstance("cache.0", Protocol.TCP);
+        Socket caller = cache.connectCaller();
+        Socket handler = cache.acceptCaller();
+        fixture.beginRun();
+
+        passText(caller, handler, formatResp("GET", "flags") + formatResp("PING"));
+        passText(handler, caller, replies.replace("|", "\r\n"));
+
+        assertThat(fixture.endRun().getCalls()).hasSize(expectedCount);
+    }
+
     static List<CallRecord> listAttempts(ProxyFixture fixture, String idleCommands, String runCommands)
             throws Exception {
         ProxyFixture.Instance cache = fixture.startInstance("cache.0", Protocol.TCP);
