@@ -29,6 +29,6 @@ fault sets had changed. `MaskedNames` now gives the earlier causes and sets the 
 Without a key, a short token, and a short value in the digest of a body or header, stay guessable. Tests: `CredentialDigestsTest` and `CallNamesIT.theNameOfACallDoesNotConfirmAGuessOfItsCredential`.
 
 **No default key exists.** A name must be equal on every machine and in every night, and differ between two values of one call. Whatever computes such a name without a
-secret also tests a guess. A key in the output directory is shared with the results, and a lock file of acceptances has no baseline to inherit it from. What remains
-is to give a digest only to calls that were seen with several values; it needs a learned rule that all workers share, and was not built. The verdict now names each
+secret also tests a guess. A key in the output directory is shared with the results, and a lock file of acceptances has no baseline to inherit it from. So a short
+credential has a constant digest, unless one handler succeeds with several values (`CredentialDigestsTest.aShortTokenThatTellsCallsApartIsNotConfirmedWithoutAKey`, an expected failure). The verdict now names each
 call without faults whose digest confirms a credential of under 16 characters (`CallNamesIT.theVerdictNamesEachCallWhoseDigestConfirmsAGuess`).

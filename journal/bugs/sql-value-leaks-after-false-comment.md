@@ -11,4 +11,6 @@ Found by an independent model tester. The line feed right after `--` was found w
 
 **Test.** `StatementsTest.noStringOfADialectIsKept`.
 
-**Cost.** The statement of such a command changes, so its accepted finding must be accepted again. An executable comment with an unpaired quote, which only a server that skips it accepts, is misread.
+**Cost.** The statement of such a command changes, so its accepted finding must be accepted again.
+
+**Later: an unpaired quote in an executable comment.** A server skips `/*!99999 it's */` for its version, and ldfi cannot know whether it does. If the comment can end in two places, the statement is now cut off before it.

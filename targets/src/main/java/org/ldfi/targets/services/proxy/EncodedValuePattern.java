@@ -8,8 +8,9 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** Finds a non-empty value in a text, also after up to three levels of escaping for a URL or JSON. */
+/** Finds a non-empty value in a text, also after up to three levels of escaping for a URL or JSON, and with the escapes of HTML, SQL, a shell or C. */
 final class EncodedValuePattern {
     private static final Map<String, String> ESCAPE_LETTERS =
             Map.of("\b", "b", "\f", "f", "\n", "n", "\r", "r", "\t", "t");
@@ -22,6 +23,9 @@ final class EncodedValuePattern {
     /** Three levels of escaping for JSON give seven backslashes, which may then be escaped for a URL. */
     private static final String BACKSLASHES = "(?:\\\\|" + PERCENT_SIGN + "5[Cc]){0,7}";
 
+    /** Any character reference of HTML or XML, since one character can have several names. JSON may escape its ampersand. */
+    private static final String ENTITY = "(?:&|u0026)(?:amp;){0,2}#?\\p{Alnum}{1,8};";
+
     private static final int MAX_ESCAPE_LENGTH = 8 * "%25255C".length();
 
     /** One or two characters that end a line, each also escaped, and the indentation of the next line. */
@@ -33,13 +37,13 @@ final class EncodedValuePattern {
 
     /** An escape such as {@code %22} ends in a letter or digit, which is no part of the next word. */
     private static final String WORD_START = "(?:(?<!\\p{Alnum})|(?<=" + PERCENT_SIGN + "\\p{XDigit}{2})|(?<=(?:\\\\|"
-            + PERCENT_SIGN + "5[Cc])(?:[bfnrt]|u\\p{XDigit}{4})))";
+            + PERCENT_SIGN + "5[Cc])(?:[bfnrt]|u\\p{XDigit}{4}|x\\p{XDigit}{2})))";
 
     /**
      * The matcher recurses for each character, so a long value is matched in segments. If possible, a segment does not end in a
      * character that can be part of an escape, since the matcher cannot backtrack into an earlier segment.
      */
-    private static final Pattern SEGMENT = Pattern.compile("(?s).{32,128}?(?<![\\\\%25])|.{1,128}");
+    private static final Pattern SEGMENT = Pattern.compile("(?s).{32,128}?(?<![\\\\%25&'\"])|.{1,128}");
 
     record Match(int startIndex, int endIndex) {}
 
@@ -111,7 +115,22 @@ final class EncodedValuePattern {
                 ? "\\+|" + PERCENT_SIGN + "2[Bb]"
                 : ESCAPE_LETTERS.getOrDefault(character, Pattern.quote(new String(bytes, StandardCharsets.ISO_8859_1)));
         // The group is atomic, since two of its alternatives are equal for an ASCII character.
-        return BACKSLASHES + "(?:(?i:" + HexFormat.of().withPrefix(PERCENT_SIGN).formatHex(bytes) + "|" + jsonEscape
-                + ")|(?>" + otherForm + "|" + Pattern.quote(character) + "))";
+        String encodings = BACKSLASHES + "(?:(?i:"
+                + HexFormat.of().withPrefix(PERCENT_SIGN).formatHex(bytes) + "|"
+                + jsonEscape + "|" + formatByteEscapes(bytes) + ")|" + ENTITY + "|(?>" + otherForm + "|"
+                + Pattern.quote(character) + "))";
+        // SQL and CSV double a quote. A shell writes it as three quotes, of which the second is escaped or quoted.
+        return switch (character) {
+            case "'" -> "(?:" + encodings + "|\"'\"){1,3}?";
+            case "\"" -> "(?:" + encodings + "){1,2}?";
+            default -> encodings;
+        };
+    }
+
+    /** Returns the pattern of the hexadecimal and the octal escapes of {@code bytes}, without their first backslash. */
+    private static String formatByteEscapes(byte[] bytes) {
+        return IntStream.range(0, bytes.length)
+                .mapToObj(index -> "(?:x%1$02x|%1$03o)".formatted(Byte.toUnsignedInt(bytes[index])))
+                .collect(Collectors.joining(BACKSLASHES));
     }
 }

@@ -1,5 +1,7 @@
 package org.ldfi.targets.services.proxy;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Comparator;
@@ -7,6 +9,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -22,6 +25,8 @@ public final class Secrets {
     /** The longest text first, so that a value is masked whole if another is a part of it. */
     private static final ConcurrentSkipListMap<String, Secret> SECRETS_BY_TEXT = new ConcurrentSkipListMap<>(
             Comparator.comparingInt(String::length).reversed().thenComparing(Comparator.naturalOrder()));
+
+    private static final EncodedFragments FRAGMENTS = new EncodedFragments();
 
     /** Each run may save a new token. This many outlast the runs that are active or watched for late work. */
     private static final int MAX_SAVED_TOKEN_COUNT = 4096;
@@ -49,12 +54,31 @@ public final class Secrets {
                     putSecret(text, "${env." + variableName + "}", false);
                     streamTransformedTexts(text)
                             .forEach(form -> putSecret(form, "${encoded.env." + variableName + "}", true));
+                    decodeBase64(text).ifPresent(form -> putSecret(form, "${decoded.env." + variableName + "}", false));
                 });
     }
 
-    private static void putSecret(String text, String placeholder, boolean allowsLineBreaks) {
-        SECRETS_BY_TEXT.computeIfAbsent(
-                text, key -> new Secret(new EncodedValuePattern(text, allowsLineBreaks), placeholder));
+    private static synchronized void putSecret(String text, String placeholder, boolean isEncoded) {
+        if (!SECRETS_BY_TEXT.containsKey(text)) {
+            SECRETS_BY_TEXT.put(text, new Secret(new EncodedValuePattern(text, isEncoded), placeholder));
+            if (isEncoded) {
+                FRAGMENTS.addForm(text, placeholder);
+            }
+        }
+    }
+
+    /** Returns the text that {@code text} encodes, as the value for a {@code bytes} field of gRPC or for Basic authentication does. */
+    private static Optional<String> decodeBase64(String text) {
+        try {
+            byte[] bytes = Base64.getDecoder().decode(text.replace('-', '+').replace('_', '/'));
+            return Optional.of(StandardCharsets.UTF_8
+                            .newDecoder()
+                            .decode(ByteBuffer.wrap(bytes))
+                            .toString())
+                    .filter(decoded -> decoded.length() >= EncodedValuePattern.MIN_DISTINCT_LENGTH);
+        } catch (IllegalArgumentException | CharacterCodingException e) {
+            return Optional.empty();
+        }
     }
 
     /** Streams {@code text} in hexadecimal and in both alphabets of Base64. The forms of a short one would also occur by chance. */
@@ -106,11 +130,15 @@ public final class Secrets {
 
     /** Returns {@code text} with {@code replacement} for each value from the environment and each saved token. Call it before a text is split. */
     static String replaceKnownValues(String text, String replacement) {
+        return replaceSavedTokens(replaceSecrets(text, placeholder -> replacement), token -> replacement);
+    }
+
+    private static String replaceSecrets(String text, UnaryOperator<String> placeholderMapper) {
         String masked = text;
         for (Secret secret : SECRETS_BY_TEXT.values()) {
-            masked = secret.pattern().replaceAll(masked, replacement);
+            masked = secret.pattern().replaceAll(masked, placeholderMapper.apply(secret.placeholder()));
         }
-        return replaceSavedTokens(masked, token -> replacement);
+        return FRAGMENTS.replaceAll(masked, placeholderMapper);
     }
 
     private static String replaceSavedTokens(String text, UnaryOperator<String> replacer) {
@@ -137,17 +165,17 @@ public final class Secrets {
      * texts stay different, so this is for those that are only compared.
      */
     public static String maskSecrets(String text) {
-        String masked = text;
-        for (Secret secret : SECRETS_BY_TEXT.values()) {
-            masked = secret.pattern().replaceAll(masked, secret.placeholder());
-        }
-        return masked;
+        return replaceSecrets(text, UnaryOperator.identity());
     }
 
     /** Returns the masked end of {@code text}: from {@code startIndex}, or from the end of a value that covers that index. */
     public static String maskSecretsFrom(String text, int startIndex) {
-        int cutIndex = SECRETS_BY_TEXT.values().stream()
-                .flatMap(secret -> secret.pattern().listMatches(text).stream())
+        int cutIndex = Stream.concat(
+                        SECRETS_BY_TEXT.values().stream()
+                                .flatMap(secret -> secret.pattern().listMatches(text).stream()),
+                        FRAGMENTS.listFragments(text).stream()
+                                .map(fragment ->
+                                        new EncodedValuePattern.Match(fragment.startIndex(), fragment.endIndex())))
                 .filter(match -> match.startIndex() < startIndex)
                 .mapToInt(EncodedValuePattern.Match::endIndex)
                 .reduce(Math.min(startIndex, text.length()), Math::max);

@@ -3,6 +3,7 @@ package org.ldfi.targets.services.proxy;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BiFunction;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -29,6 +30,13 @@ final class SqlQuoting {
     private static final Syntax MYSQL_LITERAL = new Syntax(compileMysqlToken(LITERAL_CONTENT), false);
 
     private static final Pattern ESCAPED_QUOTE = Pattern.compile("\\\\['\"]");
+
+    /**
+     * An executable comment with an earlier end for some servers: those that skip it for its version, or find a further comment in it. An
+     * unpaired quote there is no start of a string.
+     */
+    private static final Pattern AMBIGUOUS_COMMENT =
+            Pattern.compile("(?is)/\\*(?:M!|![0-9]|!(?=.*?(?:--|#|/\\*))).*?\\*/.");
 
     private SqlQuoting() {}
 
@@ -132,7 +140,14 @@ final class SqlQuoting {
     }
 
     private static String rewriteMysql(String text, Syntax syntax) {
-        Matcher token = syntax.token().matcher(text);
+        int endIndex = syntax.token()
+                .matcher(text)
+                .results()
+                .filter(match -> AMBIGUOUS_COMMENT.matcher(match.group()).lookingAt())
+                .mapToInt(MatchResult::start)
+                .findFirst()
+                .orElse(text.length());
+        Matcher token = syntax.token().matcher(text.substring(0, endIndex));
         // Whether each open parenthesis holds a query. In another one, as that of TRIM, FROM precedes a value.
         Deque<Boolean> isQueryByDepth = new ArrayDeque<>();
         return token.replaceAll(match -> {

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.lineage.NameDigests;
 import org.ldfi.targets.services.history.DigestKey;
 
@@ -38,6 +39,14 @@ class CredentialDigestsTest {
     void theNameOfACallDoesNotConfirmAGuessOfAShortTokenWithoutAKey() {
         assertThat(CredentialDigests.replaceCredentials("/pay?token=abc"))
                 .doesNotContain(NameDigests.computeDigest("abc"));
+    }
+
+    @Test
+    @ExpectedFailure
+    void aShortTokenThatTellsCallsApartIsNotConfirmedWithoutAKey() {
+        assertThat(CredentialDigests.replaceCredentials("/price?token=BTC", true))
+                .isNotEqualTo(CredentialDigests.replaceCredentials("/price?token=ETH", true))
+                .doesNotContain(NameDigests.computeDigest("BTC"));
     }
 
     @ParameterizedTest

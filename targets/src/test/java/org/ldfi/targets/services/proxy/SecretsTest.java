@@ -66,7 +66,6 @@ class SecretsTest {
     }
 
     @Test
-    @ExpectedFailure
     void encodedValueIsMaskedIfEachLineHasATimestamp() {
         String value = "prefixed?key>".repeat(6);
         Secrets.addSecret("PREFIXED", value);
@@ -74,6 +73,51 @@ class SecretsTest {
 
         assertThat(Secrets.maskSecrets(encoded.replace("\r\n", "\n12:00:00 ")))
                 .doesNotContain(encoded.substring(0, 76));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n[12:00:00] ", "\"}\n{\"level\": 30, \"msg\": \"", "\nother line\nweb-1 | \033[0m"})
+    void encodedValueLeavesAtMostThreeCharactersAtEachEndWhereverItsLinesBreak(String separator) {
+        Random random = new Random(separator.hashCode());
+        for (int length : List.of(8, 9, 14, 20, 70)) {
+            String value =
+                    random.ints(length, 'A', 'Z').mapToObj(Character::toString).collect(Collectors.joining());
+            Secrets.addSecret("LINES", value);
+            byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+            for (String form : List.of(
+                    Base64.getEncoder().encodeToString(bytes).substring(0, 4 * length / 3),
+                    HexFormat.of().formatHex(bytes))) {
+                for (int firstLength = 1; firstLength < Math.min(32, form.length()); firstLength++) {
+                    String rest = form.substring(firstLength).replaceAll(".{32}(?=.)", "$0" + separator);
+
+                    String masked = Secrets.maskSecrets(form.substring(0, firstLength) + separator + rest);
+
+                    assertThat(masked.replace(separator, "")).matches(".{0,3}(\\$\\{encoded.env.LINES})+.{0,3}");
+                }
+            }
+        }
+    }
+
+    @Test
+    void encodedValueThatIsCutOffIsMaskedAndRandomIdsAreNot() {
+        String value = "a-key-that-a-logger-truncates";
+        Secrets.addSecret("CUT", value);
+        String form = Base64.getEncoder().encodeToString(value.getBytes(StandardCharsets.UTF_8));
+        byte[] ids = new byte[30_000];
+        new Random(3).nextBytes(ids);
+        String otherText = HexFormat.of().formatHex(ids) + Base64.getEncoder().encodeToString(ids);
+
+        assertThat(Secrets.maskSecrets(form.substring(0, 20) + "...")).isEqualTo("${encoded.env.CUT}...");
+        assertThat(Secrets.maskSecretsFrom(form.substring(0, 20) + "...", 12)).isEqualTo("...");
+        assertThat(Secrets.maskSecrets(otherText)).isEqualTo(otherText);
+    }
+
+    @Test
+    @ExpectedFailure
+    void valueIsMaskedAfterAnyReversibleTransformation() {
+        Secrets.addSecret("REVERSED", "zq-harbour-key");
+
+        assertThat(Secrets.maskSecrets("yek-ruobrah-qz")).doesNotContain("yek-ruobrah-qz");
     }
 
     @Test
@@ -129,6 +173,34 @@ class SecretsTest {
                     .toList();
             assertThat(forms).map(Secrets::maskCredentials).containsOnly("${env.NESTED}");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            Marmot&#x27;Quokka&amp;Lemur&quot;Okapi/é
+            Marmot&#39;Quokka&amp;amp;Lemur&#34;Okapi&#x2F;&eacute;
+            Marmot\\u0026#39;Quokka\\u0026amp;Lemur\\u0026#34;Okapi/\\u00e9
+            Marmot''Quokka&Lemur"Okapi/é
+            Marmot'Quokka&Lemur""Okapi/é
+            Marmot%27%27Quokka%26Lemur%22Okapi%2F%C3%A9
+            Marmot'\\''Quokka&Lemur"Okapi/é
+            Marmot'"'"'Quokka&Lemur"Okapi/é
+            Marmot\\'Quokka&Lemur"Okapi/\\xc3\\xa9
+            Marmot\\'Quokka&Lemur\\"Okapi/\\303\\251
+            """)
+    void valueIsMaskedWithTheEscapesOfHtmlSqlAShellAndC(String form) {
+        Secrets.addSecret("ESCAPED", "Marmot'Quokka&Lemur\"Okapi/é");
+
+        assertThat(Secrets.maskSecrets("'" + form + "'")).isEqualTo("'${env.ESCAPED}'");
+    }
+
+    @Test
+    void textThatAValueEncodesInBase64IsMasked() {
+        Secrets.addSecret(
+                "LOGIN",
+                "Basic " + Base64.getEncoder().encodeToString("zq-user:zq-key".getBytes(StandardCharsets.UTF_8)));
+
+        assertThat(Secrets.maskCredentials("<zq-user:zq-key>")).isEqualTo("<${decoded.env.LOGIN}>");
     }
 
     @Test
