@@ -25,7 +25,6 @@ import org.ldfi.targets.services.config.ServicesFile;
 import org.ldfi.targets.services.history.Call;
 import org.ldfi.targets.services.history.Failure;
 import org.ldfi.targets.services.history.FailureKind;
-import org.ldfi.targets.services.history.MessageMasks;
 import org.ldfi.targets.services.history.Observation;
 import org.ldfi.targets.services.process.ActiveClock;
 import org.ldfi.targets.services.process.Deployment.Instance;

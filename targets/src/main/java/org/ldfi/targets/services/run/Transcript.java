@@ -11,19 +11,19 @@ import org.ldfi.targets.services.proxy.RunRecord;
 import org.ldfi.targets.services.run.StepClient.Response;
 
 /** What the client and the proxies have recorded of one request, before its check. {@code failure} is that of a response. */
-    record Transcript(
-            String runId,
-            List<Response> responses,
-            @Nullable Failure failure,
-            RunRecord record,
-            long startTimeNanos,
-            long durationNanos,
-            boolean hasStall,
-            int requestCount) {
-        Response getLastResponse() {
-            return responses.get(responses.size() - 1);
-        }
-    
+record Transcript(
+        String runId,
+        List<Response> responses,
+        @Nullable Failure failure,
+        RunRecord record,
+        long startTimeNanos,
+        long durationNanos,
+        boolean hasStall,
+        int requestCount) {
+    Response getLastResponse() {
+        return responses.get(responses.size() - 1);
+    }
+
     Call createEntryCall(ServicesFile file) {
         String statuses = responses().stream()
                 .map(response -> Integer.toString(response.status()))
