@@ -1,8 +1,8 @@
 package org.ldfi.cli;
 
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
-import java.lang.management.ThreadMXBean;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -18,10 +18,10 @@ final class HungFileWatch {
     private static final Pattern FILE_CALL_CLASS =
             Pattern.compile("sun\\.nio\\.(fs\\.UnixNativeDispatcher|ch\\.(Unix)?FileDispatcherImpl)");
 
-    /** A thread whose CPU time is unchanged has not left its call. */
-    private record FileCall(long threadId, long cpuTimeNanos) {}
+    /** A thread that has allocated nothing has not left its call. Its CPU time can grow, since the kernel may wake it to retry. */
+    private record FileCall(long threadId, long allocatedBytes) {}
 
-    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private Map<FileCall, Integer> pollCountsByCall = Map.of();
 
     /** Returns whether this poll and the {@link #HUNG_POLL_COUNT} before it have all seen the same call. */
@@ -31,7 +31,8 @@ final class HungFileWatch {
             StackTraceElement[] frames = thread.getStackTrace();
             if (frames.length > 0
                     && FILE_CALL_CLASS.matcher(frames[0].getClassName()).matches()) {
-                FileCall call = new FileCall(thread.getThreadId(), threads.getThreadCpuTime(thread.getThreadId()));
+                FileCall call =
+                        new FileCall(thread.getThreadId(), threads.getThreadAllocatedBytes(thread.getThreadId()));
                 pollCounts.put(call, pollCountsByCall.getOrDefault(call, 0) + 1);
             }
         }
