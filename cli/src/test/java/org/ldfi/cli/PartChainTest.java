@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.files.SyncedFiles;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.UnfinishedRun;
@@ -166,6 +168,37 @@ class PartChainTest {
 
         assertThat(tuesday.assertExitCode(ExitCode.FINDINGS).out()).contains("1 ongoing");
         assertThat(wednesday.assertExitCode(ExitCode.OK).out()).contains("1 resolved");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"crash, unavailable", "drop-request, timeout"})
+    void setOfAnExcludedScopeStaysOpenBesideASetOfEqualSize(String faultKind, String retriedResult) throws IOException {
+        String text = """
+                version: 2
+                entry: {call: shop.page, timeout_ms: 5000}
+                scopes:
+                  messages: {fault_kinds: [drop-request], include: ["*db*"], max_faults: 1}
+                  replicas: {fault_kinds: [crash], include: ["*db*"], max_faults: 1}
+                services:
+                  shop: {endpoints: {page: {steps: [{call: db.get, attempts: 2, timeout_ms: 50, retry_on: [%s]}]}}}
+                  db: {replicas: 2, endpoints: {get: {}}}
+                """;
+        Files.writeString(mesh, text.formatted("error"));
+        runNight("monday").assertExitCode(ExitCode.FINDINGS);
+        runNight("tuesday", "--max-faults=1", "--include=*db*", "--fault-kinds=" + faultKind, formatBaseline("monday"))
+                .assertExitCode(ExitCode.FINDINGS);
+
+        Files.writeString(mesh, text.formatted(retriedResult));
+        CommandResult wednesday = runNight(
+                "wednesday",
+                "--max-faults=1",
+                "--include=*db*",
+                "--fault-kinds=" + faultKind,
+                formatBaseline("tuesday"));
+        CommandResult thursday = runNight("thursday", "--max-faults=1", "--include=*db*", formatBaseline("wednesday"));
+
+        assertThat(wednesday.assertExitCode(ExitCode.OK).out()).contains("1 unknown, 0 resolved");
+        assertThat(thursday.assertExitCode(ExitCode.FINDINGS).out()).contains("0 new");
     }
 
     @Test

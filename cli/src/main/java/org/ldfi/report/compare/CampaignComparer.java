@@ -85,7 +85,7 @@ public final class CampaignComparer {
             presentChanges.add(
                     earlier == null
                             ? createNewChange(finding, baselineCoverage)
-                            : earlier.createSuccessor(Status.ONGOING, finding, "", false));
+                            : createOngoingChange(earlier, finding));
         }
         if (result.stopReason() != StopReason.COMPLETE) {
             keepFormerFindings(presentIds);
@@ -100,6 +100,15 @@ public final class CampaignComparer {
             sets.countSets((label, size, count) -> failingSetIds.add(label.findingId()));
             absentChangesById.values().forEach(change -> recordMaskingId(change.finding(), sets, options.requests()));
         }
+    }
+
+    /** The fix of {@code finding} says nothing about an earlier set that this campaign's options exclude, so that set stays open. */
+    private Change createOngoingChange(Change earlier, FindingRecord finding) {
+        Change change = earlier.createSuccessor(Status.ONGOING, finding, "", false);
+        return earlier.finding().id().equals(finding.id())
+                        && coverage.findExclusion(earlier.finding().faults()).isPresent()
+                ? change.withOtherScopes(earlier.splitScopes())
+                : change;
     }
 
     private void keepIncomparableFindings(RunSettings settings) {

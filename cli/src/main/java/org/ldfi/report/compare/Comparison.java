@@ -70,7 +70,7 @@ public record Comparison(
      * @param inheritedIds the other ids that this defect had in the chain of baselines, whose acceptances still cover it
      * @param maskedFinding the record of this defect with the largest set, if {@code finding} has a smaller one; both must be resolved
      * @param settings those under which {@code finding} failed, if an earlier campaign found it
-     * @param otherScopes the open changes of this id in other scopes of a baseline; they must be resolved too
+     * @param otherScopes the open changes of this id in other scopes of earlier campaigns; they must be resolved too
      */
     public record Change(
             Status status,
