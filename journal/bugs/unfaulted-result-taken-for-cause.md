@@ -24,3 +24,7 @@ itself; `resultOfEveryRunIsNoOriginIfItFollowsARecoveredFault` is expected to fa
 
 **Why no rule on one trace can close it.** Take a client whose cache answers `hit` in every run, and one whose cache answers `hit` only after a failover and thereby fails the request. Under the failover both give the same trace. The first must not blame the cache, and
 the second must. So the cause needs the run without faults of the same seed and request. A replay, a rerun and `inject` judge a single run, and must give the id that the campaign gave. Each would need that second run, and every such finding a new id. That was not built.
+
+**The reports have that second run.** If the cause's span has no fault and the same result in the run without faults, the problem's title now names the faults, and its change says that the result
+occurs without faults too. Before, it told the owner of the cache to add a fallback. A result that only follows the failover is still blamed
+(`AcceptanceScopeTest.problemBlamesAResultOnlyIfTheRunWithoutFaultsLacksIt`). The cause in `result.json`, its sentence and the problem's owner are unchanged, since lock files hold the ids that follow from that cause.

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.model.Exchange;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.Request;
 import org.ldfi.report.store.OptionalKey;
 
 /**
@@ -72,6 +73,19 @@ public record Diagnosis(
                         && !node.caller().isEmpty()
                         && !node.caller().equals(Exchange.UNKNOWN_CALLER))
                 .map(Node::caller);
+    }
+
+    /** Returns whether the cause's span has no fault, and the same result in the run of {@code request} without faults. */
+    public boolean hasUnchangedOrigin(Request request) {
+        return passingExperiment != null
+                && passingExperiment.request().equals(request)
+                && streamNodes()
+                        .filter(Node::origin)
+                        .anyMatch(node -> node.failing() != null
+                                && node.passing() != null
+                                && node.failing().result().equals(node.passing().result())
+                                && node.streamSubtree()
+                                        .allMatch(other -> other.faults().isEmpty()));
     }
 
     /** Returns the labels of the cause's node and of its ancestors. */

@@ -68,7 +68,10 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Diagnosis diagn
             case MISSED_DEADLINE ->
                 StringUtils.capitalize(describeDeadlineStep()) + " of " + service + " misses its deadline";
             case FAILING_STEP ->
-                "The request fails when " + describeStep() + " of " + service + " returns " + key.detail();
+                "The request fails when "
+                        + (hasUnchangedResult()
+                                ? describeFirstFaults()
+                                : describeStep() + " of " + service + " returns " + key.detail());
             case UNTRACED_FAILURE -> "The request fails, and no traced call shows why: " + reason;
             case MISSING_EVIDENCE ->
                 isLostExport()
@@ -103,14 +106,22 @@ record ProblemText(ProblemKey key, List<FindingRecord> findings, Diagnosis diagn
                 location + "raise the deadline of " + describeDeadlineStep()
                         + " above the timeouts and retries within it, or shorten those. If every attempt can fail, add a fallback too.";
             case FAILING_STEP ->
-                location + "let " + describeStep() + " fall back to a partial answer where it now returns "
-                        + key.detail() + ".";
+                hasUnchangedResult()
+                        ? "Check how the callers handle the case that " + describeFirstFaults() + ". The result "
+                                + key.detail() + " of " + getServiceName() + " occurs without faults too."
+                        : location + "let " + describeStep() + " fall back to a partial answer where it now returns "
+                                + key.detail() + ".";
             case UNTRACED_FAILURE -> "Add a replica or a fallback for the case that " + describeFirstFaults() + ".";
             case MISSING_EVIDENCE ->
                 isLostExport()
                         ? location + "give " + key.subject() + " more attempts on more replicas, or a fallback."
                         : "Make the traces and the outcome arrive even when " + describeFirstFaults() + ".";
         };
+    }
+
+    /** A cause comes from one run, which cannot show that a result such as 404 occurs in every run. The diagnosis has a second one. */
+    private boolean hasUnchangedResult() {
+        return diagnosis.hasUnchangedOrigin(findings.get(0).request());
     }
 
     private String describeCountChange() {

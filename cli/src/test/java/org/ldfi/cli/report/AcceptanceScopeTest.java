@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
@@ -278,8 +279,27 @@ class AcceptanceScopeTest {
         assertThat(listCausesOfLatePayment("pay(), lookup()")).doesNotContain("cache");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            pay(), lookup()                       | The request fails when bank.0 is down | occurs without faults too
+            "pass" if pay() == "pass" else lookup() | the handler of cache returns hit      | In cache, let the handler fall back
+            """)
+    void problemBlamesAResultOnlyIfTheRunWithoutFaultsLacksIt(
+            String calls, String expectedTitle, String expectedChange) {
+        assertThat(runLatePayment(calls).readProblems()).singleElement().satisfies(problem -> {
+            assertThat(problem.title()).contains(expectedTitle);
+            assertThat(problem.change()).contains(expectedChange);
+        });
+    }
+
     /** Returns the services of the causes, if the client runs {@code calls} and fails because of a failover. */
     private List<String> listCausesOfLatePayment(String calls) {
+        return runLatePayment(calls).readResult().findings().stream()
+                .map(finding -> finding.cause().service())
+                .toList();
+    }
+
+    private Run runLatePayment(String calls) {
         String program = """
                 from ldfi_plain import serve_handlers
 
@@ -299,13 +319,7 @@ class AcceptanceScopeTest {
                 """;
         String command =
                 "PYTHONPATH=examples/targets python3 -B " + campaigns.writeFile("late.py", program.formatted(calls));
-        return campaigns
-                .run("out", "--target-command", command, "--max-faults=2", "--search=whole-run")
-                .readResult()
-                .findings()
-                .stream()
-                .map(finding -> finding.cause().service())
-                .toList();
+        return campaigns.run("out", "--target-command", command, "--max-faults=2", "--search=whole-run");
     }
 
     @Test
