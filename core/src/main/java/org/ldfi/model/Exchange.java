@@ -21,4 +21,7 @@ public record Exchange(
         String responseBody) {
     /** The {@code caller} that neither a trace context nor a process has identified. */
     public static final String UNKNOWN_CALLER = "a service";
+
+    /** In the {@code requestBody} of a command whose key has no colon, this follows the command's name and precedes a digest of the key. */
+    public static final String KEY_DIGEST_PREFIX = " (key with the digest ";
 }

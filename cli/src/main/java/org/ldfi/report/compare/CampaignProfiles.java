@@ -271,6 +271,20 @@ public final class CampaignProfiles {
                 finding, diagnosis, ownSets.listSmallestSets(MAX_FAULTED_SET_COUNT), List.copyOf(unaffectedRequests));
     }
 
+    /** Returns whether a faulted call of {@code finding} holds an attribute, and the finding affects no request that {@code known} names. */
+    boolean hasOnlyOtherAttributeValues(FindingRecord finding, FindingProfile known) {
+        List<String> knownDigests =
+                known.listRequestKeys().stream().map(RequestKeys::getDigest).toList();
+        return getInputs()
+                        .diagnoses()
+                        .findDiagnosis(finding)
+                        .filter(diagnosis -> FaultedCalls.hasAttribute(finding, diagnosis))
+                        .isPresent()
+                && Stream.concat(Stream.of(finding.request()), streamAffectedRequests(finding))
+                        .map(SymptomText::computeRequestDigest)
+                        .noneMatch(knownDigests::contains);
+    }
+
     /** Streams the requests that a set of {@code finding} fails. */
     private Stream<Request> streamAffectedRequests(FindingRecord finding) {
         BitSet indexes = new BitSet();

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.SpanNames;
+import org.ldfi.model.Exchange;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Invocation;
@@ -41,6 +42,13 @@ public record FaultedCalls(List<Call> faulted, @Nullable List<Call> others, List
             return new Call(
                     FindingSets.maskReplica(SpanNames.getCallName(Invocation.getAttemptName(attemptPath))),
                     SymptomText.toTemplate(SymptomText.maskText(text, request)));
+        }
+
+        /** The releases before 0.7.0 stored no call with a digest, so their pins cannot tell whether such a call is new. */
+        private boolean isComparable(Call other) {
+            return name.equals(other.name)
+                    && template.contains(Exchange.KEY_DIGEST_PREFIX)
+                            == other.template.contains(Exchange.KEY_DIGEST_PREFIX);
         }
 
         private Call maskKeyPrefix() {
@@ -77,10 +85,17 @@ public record FaultedCalls(List<Call> faulted, @Nullable List<Call> others, List
         List<Call> others = sortCalls(Stream.of(failing, passing)
                 .flatMap(texts -> createCalls(texts.keySet(), texts, request).stream())
                 .filter(call -> !faulted.contains(call) && hasName(faulted, call)));
-        boolean hasAttribute =
-                !createCalls(ownPaths, failing, request).equals(createCalls(ownPaths, failing, Request.EMPTY));
         return new FaultedCalls(
-                faulted, passing.isEmpty() ? null : others, hasAttribute ? unaffectedRequests : List.of());
+                faulted,
+                passing.isEmpty() ? null : others,
+                hasAttribute(finding, diagnosis) ? unaffectedRequests : List.of());
+    }
+
+    /** Returns whether a call at which a fault of {@code finding} is injected holds an attribute of its request. */
+    static boolean hasAttribute(FindingRecord finding, Diagnosis diagnosis) {
+        List<String> paths = listPaths(finding.faults());
+        return !createCalls(paths, diagnosis.failingCalls(), finding.request())
+                .equals(createCalls(paths, diagnosis.failingCalls(), Request.EMPTY));
     }
 
     private static List<String> listPaths(FaultSet faults) {
@@ -110,7 +125,7 @@ public record FaultedCalls(List<Call> faulted, @Nullable List<Call> others, List
     }
 
     private static boolean hasName(List<Call> calls, Call call) {
-        return calls.stream().anyMatch(other -> other.name.equals(call.name));
+        return calls.stream().anyMatch(call::isComparable);
     }
 
     /** Returns whether both have faulted calls, and each of these stands for one of {@code known}. */

@@ -26,6 +26,7 @@ final class SymptomComparer {
     private final TargetRuns runs;
     private final Coverage coverage;
     private final Symptoms symptoms;
+    private final boolean isPin;
     private final boolean isEveryRunCompared;
 
     /** @param isPin whether the exit code depends on the result */
@@ -33,6 +34,7 @@ final class SymptomComparer {
         this.finding = finding;
         this.profiles = profiles;
         this.runs = runs;
+        this.isPin = isPin;
         coverage = new Coverage(profiles.getResult(), profiles.getOptions());
         symptoms = profiles.createProfile(finding).symptoms();
         isEveryRunCompared = profiles.getFacts().isEmulated() || (isPin && !finding.runsOnRealServices());
@@ -44,6 +46,7 @@ final class SymptomComparer {
                 .combineWith(compareNewFailures(known))
                 .combineWith(compareCalls(known))
                 .combineWith(compareUntracedRuns(known))
+                .combineWith(compareSelectedCalls(known))
                 .combineWith(toDecision(symptoms.faultedCalls()
                         .findNewCall(
                                 knownSymptoms.faultedCalls(),
@@ -362,6 +365,23 @@ final class SymptomComparer {
                 .map(calls -> toDecision(calls.findNewCall(knownCalls, call -> true)))
                 .reduce((first, second) -> first.isCovered() ? first : second)
                 .orElse(toDecision(excess));
+    }
+
+    /** An attribute in a faulted call is taken for data. It selects the call if the pinned request survives what fails another one. */
+    private Decision compareSelectedCalls(FindingProfile known) {
+        if (!isPin || !finding.runsOnRealServices() || !profiles.hasOnlyOtherAttributeValues(finding, known)) {
+            return Decision.COVERED;
+        }
+        // Another request, or a further call, can give the same call another attempt number, so both fault sets run.
+        List<Experiment> experiments = listExperiments(known, known.symptoms().example()).stream()
+                .flatMap(pinned -> Stream.of(pinned, new Experiment(pinned.seed(), pinned.request(), finding.faults())))
+                .distinct()
+                .toList();
+        runs.collectAnswers(experiments.stream().filter(this::isInScope).toList());
+        return !experiments.isEmpty() && experiments.stream().allMatch(runs::hasSurvivedFaults)
+                ? Decision.ofExcess("it now fails the request " + SymptomText.maskCredentials(finding.request())
+                        + " under " + finding.faults() + ", which the pinned request survives")
+                : Decision.COVERED;
     }
 
     /** A run whose evidence has changed is traced. The pin cannot tell whether a call that fails in it without a fault is new. */

@@ -104,6 +104,11 @@ final class TargetRuns {
         return experiment.faults().size() > 0 && streamReruns(experiment).anyMatch(Rerun::hasFailedRequest);
     }
 
+    /** Returns whether a rerun of {@code experiment} has passed although it reached each fault. */
+    boolean hasSurvivedFaults(Experiment experiment) {
+        return streamReruns(experiment).anyMatch(rerun -> rerun.cause() == null && rerun.allFaultsInjected());
+    }
+
     /** Returns the evidence digest of a failed run of {@code experiment}, which runs unless the campaign has one. */
     Optional<String> collectDigest(Experiment experiment) {
         return profiles.getCountingRuns().findDigest(experiment).or(() -> {

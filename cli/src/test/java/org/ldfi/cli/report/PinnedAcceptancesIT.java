@@ -50,13 +50,18 @@ class PinnedAcceptancesIT {
     }
 
     @Test
-    @ExpectedFailure
     void keyPrefixThatAnAttributeOfAnUnpinnedRequestSelectsIsWorse() {
         runSecondNight("cart!{user}:items", "cart", "price!{user}:items", "price", ExitCode.FINDINGS);
     }
 
+    /** Both nights observe the same as on an unchanged system that requires the key of every user. */
     @Test
     @ExpectedFailure
+    void furtherKeyPrefixThatAnAttributeOfAnUnpinnedRequestSelectsIsWorse() {
+        runSecondNight("cart!{user}:items", "cart", "!{user}:items", "price", ExitCode.FINDINGS);
+    }
+
+    @Test
     void anotherKeyWithoutAColonIsWorse() {
         runSecondNight("!keycart", "alice", "!keyprice", "alice", ExitCode.FINDINGS);
     }
@@ -73,6 +78,7 @@ class PinnedAcceptancesIT {
             !{user}:17            | !{user}:17            | bob
             !cart:1>{user}:backup | !cart:1>{user}:backup | bob
             !alice:cart           | !bob:cart             | alice
+            !key_{user}_{id}      | !key_{user}_{id}      | bob
             """)
     void anotherUserNameInAKeyStaysAccepted(String firstCalls, String secondCalls, String secondUser) {
         assertThat(runSecondNight(firstCalls, "alice", secondCalls, secondUser, ExitCode.OK))

@@ -8,9 +8,11 @@ import org.ldfi.model.Request;
 
 /** Reads what a database command acts on. That enters the ids of findings, so it must not depend on the command's values. */
 final class TableNames {
-    /** The first key of a Redis or memcached command, if it has a colon. In {@code select id::text}, the colon starts a cast. */
-    private static final Pattern KEY =
-            Pattern.compile("(?:\\*[0-9]+\r\n\\S+\r\n[\\w.]+\r\n\\S+\r\n|(?!select )[a-z]+ )([^\\s:]++:\\S*+)");
+    /** What precedes the first key of a Redis or memcached command. In {@code select id::text}, the colon starts a cast. */
+    static final String KEY_START = "(?:\\*[0-9]+\r\n\\S+\r\n[\\w.]+\r\n\\S+\r\n|(?!select )[a-z]+ )";
+
+    /** The first key, if it has a colon. */
+    private static final Pattern KEY = Pattern.compile(KEY_START + "([^\\s:]++:\\S*+)");
 
     private static final Pattern MONGO_COLLECTION =
             Pattern.compile("(?s).{12}\\xdd\\x07\0\0.{9}\\x02\\w+\0.{4}([\\w.-]+)\0");

@@ -24,10 +24,27 @@ class StatementsTest {
             update | UPDATE t SET a = 'cut off                               | UPDATE t SET a = ?
             get    | get cart:17:items                                       | get cart:_:items
             get    | get session:qwzxmnvk                                    | get session:_
-            set    | set note 0 0 8 from ann                                 | ^^
+            set    | set note 0 0 8 from ann                                 | set (key with the digest ntmr)
+            get    | get Qwz3mnvk-ann                                        | ^^
             """)
     void statementHoldsNoValue(String name, String sample, String expected) {
         assertThat(readStatement(name, sample)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "keycart, keyprice, false",
+        "user_cart_17, user_price_17, false",
+        "CartItems.17, CartTotal.17, false",
+        "cart_17, cart_18_ann, true",
+        "cart-a3f9, cart-Xq-7z, true"
+    })
+    void keysWithoutAColonAreComparedByTheirFirstWords(String key, String otherKey, boolean areEqual) {
+        String statement = readStatement("get", formatResp("GET", key));
+
+        assertThat(statement).matches("get \\(key with the digest [g-v]{4}\\)");
+        assertThat(statement.equals(readStatement("get", "get " + otherKey + "\r\n")))
+                .isEqualTo(areEqual);
     }
 
     @ParameterizedTest
@@ -124,6 +141,7 @@ class StatementsTest {
                 .isEqualTo("SELECT a FROM t WHERE b = ?");
         assertThat(readStatement("set", formatResp("SET", "cart:items", "ann"))).isEqualTo("set cart:items");
         assertThat(readStatement("auth", formatResp("AUTH", "ann:swordfish"))).isEmpty();
+        assertThat(readStatement("auth", formatResp("AUTH", "swordfish"))).isEmpty();
     }
 
     private static String readStatement(String name, String sample) {
