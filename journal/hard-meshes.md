@@ -76,7 +76,7 @@ On 8c7430eb, 12,660 new differential cases agreed. The two independent checkers 
 
 | case | difference | on 40ddd63c |
 | --- | --- | --- |
-| `telemetry-76910628` and `telemetry-77150678` of version 2 | A set with `service-delay` that loses its spans is listed under another finding. They resemble [this open bug](bugs/predicted-cause-ignores-lost-spans.md), and were not examined. | The same |
+| `telemetry-76910628` and `telemetry-77150678` of version 2 | A set with `service-delay` that loses its spans is listed under another finding. [Fixed since](bugs/predicted-cause-ignores-lost-spans.md). | The same |
 | `counters-77000556` of version 2 | A needless fallback to the whole-run search; not examined | The same |
 | `counters-77220636` | `formula` passed its work limit, which now counts more, and encoded the diagram. The checker ignores clauses with auxiliary variables. A SAT check accepts the 20 failing sets, and none of them with one fault less. | Agrees |
 

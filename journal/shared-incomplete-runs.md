@@ -62,18 +62,16 @@ The exclusion of opaque spans, bulkheads, run tests and final tests was not remo
 
 - **The same hypothesis and `isDerived` alone** is unsound. What follows the hypothesis may test an attribute or a counter, and a root that reports `pass` may lose nothing in another class.
 - **Learning the surviving spans** would close the hypothesis with one run in place of eighteen. Not built: the sets would get predicted causes, which
-  [can be wrong](bugs/predicted-cause-ignores-lost-spans.md), and nothing says which new alternative has caused the loss.
+  [could be wrong then](bugs/predicted-cause-ignores-lost-spans.md), and nothing says which new alternative has caused the loss.
 - **An audit among the `--audit` runs.** Those often start before the first incomplete run. The second run is proposed with the first, and takes no round of its own.
 - Without a prediction of what a run will stand for, a round's witnesses would be one set for 32 classes. `CandidateSet` keeps one for each set and hash of inputs.
 
 ## What it costs
 
-A false promise is exposed less often. An independent model tester wrote an export that makes a third attempt for one of 200 classes, without a span for that test. When each set ran for each class, the
-campaign reported the contradiction. The one audit seldom meets that class, so the campaign lists nine sets for it that pass. The same tester found that `explain` named no run for a shared set; it now does.
+A false promise would be exposed less often, so [only meshes share runs](bugs/shared-run-hides-false-attribute-promise.md). On a target command, `lost-evidence` takes as long as before.
+An independent model tester found that `explain` named no run for a shared set; it now does.
 
 ## What is left
 
-- With probes, an export that carries its own collector's spans is derived with a cause that no run shows. `FindingTable` then corrects one set and class in each round: 275 rounds for 16 classes, against 5
-  without probes. The tester found this, and it is older than the sharing. The expected failure is in `SearchKnownIssuesTest`.
 - These still run for each class: a set with a crash in mid-run, a run whose root reports `pass`, and one whose failed export hides a hypothesis in its own lost spans.
 - Each worker derives each shared set once for each class and lineage version: about 1 CPU s for nine sets and 65,536 classes.

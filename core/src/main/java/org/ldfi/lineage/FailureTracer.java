@@ -52,8 +52,8 @@ final class FailureTracer {
     }
 
     /**
-     * A failed export loses spans through which lineage traces its cause. With all its endpoints in that cause, such a set shares
-     * no finding with sets that keep those spans, so it runs, and gets the cause of its run.
+     * The cause of a failed telemetry step names the root's result and all endpoints on its path, so that two steps which fail in one
+     * collector have two findings.
      */
     private String formatEndpoint() {
         if (endpoints.isEmpty()) {

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reduces a mesh to what its flow can call. */
 public final class MeshPruner {
@@ -15,11 +17,17 @@ public final class MeshPruner {
     private final Set<String> calledTargets = new HashSet<>();
 
     private MeshPruner(Mesh mesh) {
+        this(
+                mesh,
+                Stream.concat(mesh.telemetry().getSteps().stream(), Stream.of(mesh.entry()))
+                        .toList());
+    }
+
+    private MeshPruner(Mesh mesh, List<Step> clientSteps) {
         for (Mesh.Service service : mesh.services()) {
             service.endpoints().forEach(endpoint -> endpointsByTarget.put(formatTarget(service, endpoint), endpoint));
         }
-        Deque<Step> pendingSteps = new ArrayDeque<>(mesh.telemetry().getSteps());
-        pendingSteps.add(mesh.entry());
+        Deque<Step> pendingSteps = new ArrayDeque<>(clientSteps);
         while (!pendingSteps.isEmpty()) {
             pendingSteps.remove().visitSteps(step -> {
                 if (step.action() instanceof Action.Call call && calledTargets.add(call.getTarget())) {
@@ -43,6 +51,16 @@ public final class MeshPruner {
                         .toList()))
                 .filter(service -> !service.endpoints().isEmpty() || namedServices.contains(service.name()))
                 .toList());
+    }
+
+    /** Returns the names of the services that a telemetry step can call, directly or through others. */
+    public static Set<String> collectTelemetryServices(Mesh mesh) {
+        Set<String> calledTargets = new MeshPruner(mesh, mesh.telemetry().getSteps()).calledTargets;
+        return mesh.services().stream()
+                .filter(service -> service.endpoints().stream()
+                        .anyMatch(endpoint -> calledTargets.contains(formatTarget(service, endpoint))))
+                .map(Mesh.Service::name)
+                .collect(Collectors.toSet());
     }
 
     /** Returns {@code SERVICE.ENDPOINT} for each endpoint that has steps, and that no flow of {@code document} can call. */

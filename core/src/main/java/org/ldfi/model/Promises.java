@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param stateKeys the counters that are all the state which handlers share, or null if that is not declared
  * @param checkKeys the counters that are all that the final check reads, or null if that is not declared
  * @param serviceDigests a digest of all that decides each service's behaviour, with the client's under {@link #CLIENT}
+ * @param exports null unless ldfi itself runs a mesh
  */
 public record Promises(
         boolean equalInputs,
@@ -20,7 +21,8 @@ public record Promises(
         @Nullable List<String> stateKeys,
         @Nullable List<String> checkKeys,
         RulePromises rules,
-        Map<String, String> serviceDigests) {
+        Map<String, String> serviceDigests,
+        @Nullable SpanExports exports) {
     public static final String CLIENT = "";
 
     public static final Promises NONE = new Promises(false, false, null, null);
@@ -30,15 +32,19 @@ public record Promises(
             boolean fixedTiming,
             @Nullable List<String> stateKeys,
             @Nullable List<String> checkKeys) {
-        this(equalInputs, fixedTiming, stateKeys, checkKeys, RulePromises.NONE, Map.of());
+        this(equalInputs, fixedTiming, stateKeys, checkKeys, RulePromises.NONE, Map.of(), null);
     }
 
     public static Promises ofRules(RulePromises rules) {
-        return new Promises(false, false, null, null, rules, Map.of());
+        return new Promises(false, false, null, null, rules, Map.of(), null);
     }
 
     public Promises withServiceDigests(Map<String, String> digests) {
-        return new Promises(equalInputs, fixedTiming, stateKeys, checkKeys, rules, digests);
+        return new Promises(equalInputs, fixedTiming, stateKeys, checkKeys, rules, digests, exports);
+    }
+
+    public Promises withExports(@Nullable SpanExports newExports) {
+        return new Promises(equalInputs, fixedTiming, stateKeys, checkKeys, rules, serviceDigests, newExports);
     }
 
     /** Returns all four promises. */

@@ -48,8 +48,15 @@ public enum Opacity {
                 target,
                 evidence -> (isFlat ? EvidenceEdits.flattenAttempts(evidence) : evidence)
                         .withPromises(Promises.ofRules(promises)
-                                .withServiceDigests(evidence.promises().serviceDigests())),
+                                .withServiceDigests(evidence.promises().serviceDigests())
+                                .withExports(evidence.promises().exports())),
                 true);
+    }
+
+    /** Returns {@code target} without its {@link Promises#exports}, which no target command reports. */
+    static Target hideExports(Target target) {
+        return editTarget(
+                target, evidence -> evidence.withPromises(evidence.promises().withExports(null)), true);
     }
 
     private static Target editTarget(Target target, UnaryOperator<Evidence> edit, boolean keepsProbes) {

@@ -178,6 +178,17 @@ class SharedRunsTest {
         assertThat(search.getNotices()).anyMatch(notice -> notice.contains("failed differently"));
     }
 
+    /** Only a run for each class exposes such a read, so a target that is no mesh shares no run. */
+    @ParameterizedTest
+    @ValueSource(ints = {6, 13, 26, 31})
+    void targetCommandWhoseExportReadsOneRequestWithoutASpanGetsTheExactAnswer(int requestIndex) {
+        Search search = checkCampaign((experiment, evidence) -> editFailedExport(
+                        evidence, experiment.request().equals(MESH.requests().get(requestIndex)))
+                .withPromises(evidence.promises().withExports(null)));
+
+        assertThat(search.getFindings()).hasSize(2);
+    }
+
     /** The root's result {@code invalid} gives a failed export another cause. */
     private static Evidence editFailedExport(Evidence evidence, boolean isInvalid) {
         return EvidenceEdits.editSpans(

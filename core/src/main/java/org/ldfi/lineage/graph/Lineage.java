@@ -10,12 +10,16 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.lineage.FailurePath;
 import org.ldfi.lineage.StubbedTraces;
+import org.ldfi.lineage.graph.proto.ExportMessage;
 import org.ldfi.lineage.graph.proto.Fragment;
 import org.ldfi.lineage.graph.proto.IncompleteRun;
 import org.ldfi.lineage.graph.proto.LineageDelta;
@@ -31,6 +35,7 @@ import org.ldfi.model.Request;
 import org.ldfi.model.Results;
 import org.ldfi.model.RulePromises;
 import org.ldfi.model.Span;
+import org.ldfi.model.SpanExports;
 import org.ldfi.model.SpanKind;
 import org.ldfi.model.TraceNode;
 
@@ -49,7 +54,8 @@ public final class Lineage {
             List<BitSet> classes,
             List<IncompleteRun> incompleteRuns,
             long graphKey,
-            LongSet probedKeys) {
+            LongSet probedKeys,
+            SpanExports exports) {
         /** Returns the key under which a probe for a hypothesis of this domain is recorded. */
         public long getProbedKey(long hypothesisKey) {
             return Keys.combine(graphKey, hypothesisKey);
@@ -69,6 +75,7 @@ public final class Lineage {
     private final LongSet probedKeys = new LongOpenHashSet();
     private final List<IncompleteRun> incompleteRuns = new ArrayList<>();
     private SharedRules sharedRules = new SharedRules(RulePromises.NONE, Map.of());
+    private SpanExports exports = SpanExports.NONE;
 
     public Lineage(List<Long> seeds, List<Request> requests, List<String> classBy, FaultFilter filter) {
         this.seeds = seeds;
@@ -84,6 +91,8 @@ public final class Lineage {
             return;
         }
         partition.addTests(delta.getAttributesTraced(), delta.getAttributeTestsList());
+        exports = new SpanExports(delta.getExportsList().stream()
+                .collect(Collectors.toMap(ExportMessage::getStep, ExportMessage::getServicesList)));
         if (graphs.isEmpty()) {
             sharedRules =
                     new SharedRules(RulePromises.parseNames(delta.getRulePromisesList()), delta.getServiceDigestsMap());
@@ -153,7 +162,14 @@ public final class Lineage {
                                 && classes.stream().anyMatch(members -> members.get(run.getRequestIndex())))
                         .toList();
                 domains.add(new Domain(
-                        domains.size(), seed, graphs.getOrDefault(key, emptyGraph), classes, runs, key, probedKeys));
+                        domains.size(),
+                        seed,
+                        graphs.getOrDefault(key, emptyGraph),
+                        classes,
+                        runs,
+                        key,
+                        probedKeys,
+                        exports));
             }
         }
         return domains;
@@ -169,6 +185,10 @@ public final class Lineage {
             observation.putAllServiceDigests(new TreeMap<>(evidence.promises().serviceDigests()));
         }
         addNewTests(List.of(evidence), observation);
+        new TreeMap<>(Objects.requireNonNullElse(evidence.promises().exports(), SpanExports.NONE)
+                        .servicesByStep())
+                .forEach((step, services) ->
+                        observation.addExportsBuilder().setStep(step).addAllServices(services));
 
         if (root == null) {
             LossLocator.locateLoss(filter.addGivenFaults(experiment), evidence).ifPresent(observation::setLostSpans);
@@ -208,7 +228,10 @@ public final class Lineage {
                 Experiment experiment =
                         new Experiment(probe.seed(), invocations.get(index).request(), FaultSet.EMPTY);
                 TraceNode root = StubbedTraces.linkSpans(experiment, traces.get(index));
-                if (root != null && (callee != null || isOutcomeConsistent(traces.get(index), root))) {
+                if (root != null
+                        && (callee != null
+                                || (isOutcomeConsistent(traces.get(index), root)
+                                        && !mayHideLostSpans(traces.get(index), root)))) {
                     TraceNode trace = BulkheadSpans.rewriteTrace(traces.get(index), root, true);
                     SemanticsCheck.checkTrace(experiment, trace, true);
                     reducer.addTrace(
@@ -229,6 +252,19 @@ public final class Lineage {
     /** A run that has lost its outcome still teaches its spans, if they show that it fails. */
     private static boolean isOutcomeConsistent(Evidence evidence, TraceNode root) {
         return Boolean.TRUE.equals(evidence.passed()) == root.getResult().equals(Results.PASS);
+    }
+
+    /**
+     * Returns whether a probe of the client fails in a later stage, which may be an export of unknown spans. A stub has no spans to lose, so only a
+     * whole run shows the cause of such a failure.
+     */
+    private static boolean mayHideLostSpans(Evidence evidence, TraceNode root) {
+        List<TraceNode> children = root.getChildren();
+        return evidence.promises().exports() == null
+                && !root.getResult().equals(Results.PASS)
+                && children.stream()
+                        .anyMatch(child -> child.getStage() > children.get(0).getStage()
+                                && FailurePath.isFailure(child.getResult()));
     }
 
     private void addNewTests(List<Evidence> traces, Observation.Builder observation) {

@@ -28,9 +28,10 @@ final class LossLocator {
     static Optional<LostSpans> locateLoss(Experiment experiment, Evidence evidence) {
         return findAttempts(evidence.spans()).map(attempts -> {
             LostSpans.Builder lost = LostSpans.newBuilder().addAllAttempts(attempts);
-            // A crash in mid-run is state that outlives a stage. The notes of real services add to their causes.
+            // Another target may read the request without a span, which only a run for each class exposes. A crash in
+            // mid-run is state that outlives a stage.
             if (evidence.structured()
-                    && evidence.notes() == null
+                    && evidence.promises().exports() != null
                     && !experiment.faults().hasMidRunCrash()) {
                 RootSuffix.describeSuffix(EvidenceChecker.checkEvidence(experiment, evidence), attempts)
                         .ifPresent(lost::setSuffix);

@@ -23,6 +23,7 @@ import org.ldfi.model.Probe;
 import org.ldfi.model.Promises;
 import org.ldfi.model.RulePromises;
 import org.ldfi.model.Span;
+import org.ldfi.model.SpanExports;
 import org.ldfi.model.Stub;
 import org.ldfi.model.TargetException;
 
@@ -37,6 +38,7 @@ public final class VirtualNetwork extends EventQueue implements Network {
     private final FaultTable faults;
     private final ServiceHost localHost;
     private final Hosts hosts;
+    private final SpanExports exports;
     private @Nullable StubTable stubs;
     private @Nullable Client client;
     private boolean isWholeRun = true;
@@ -52,6 +54,7 @@ public final class VirtualNetwork extends EventQueue implements Network {
 
     private VirtualNetwork(CompiledMesh mesh, Experiment experiment, HostsFactory hostsFactory) {
         latencyMs = mesh.getNetworkLatencyMs();
+        exports = mesh.getSpanExports();
         counters = new Counters(mesh.getCounterCount());
         serviceDelayMs = mesh.getMesh().serviceDelayMs();
         attemptCountsByService = new int[mesh.getMesh().services().size()];
@@ -130,7 +133,7 @@ public final class VirtualNetwork extends EventQueue implements Network {
                         true,
                         true,
                         spans.exportSpans(report.lostServices()))
-                .withPromises(Promises.ofRules(RulePromises.ALL));
+                .withPromises(Promises.ofRules(RulePromises.ALL).withExports(exports));
     }
 
     @Override

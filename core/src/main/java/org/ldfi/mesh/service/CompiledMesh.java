@@ -18,6 +18,7 @@ import org.ldfi.model.FaultSelector;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Invocation;
 import org.ldfi.model.OfferedKinds;
+import org.ldfi.model.SpanExports;
 import org.ldfi.model.SpanKind;
 
 /** A valid mesh with its plans and its call tree precomputed. Thread-safe; the workers of a process should share it. */
@@ -158,6 +159,10 @@ public final class CompiledMesh {
 
     int getServiceIndex(String name) {
         return Objects.requireNonNull(services.get(name)).index();
+    }
+
+    public SpanExports getSpanExports() {
+        return clientPlan.exports();
     }
 
     ClientPlan getClientPlan() {

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.FailurePath;
+import org.ldfi.lineage.SurvivingTrace;
 import org.ldfi.lineage.graph.Derivation;
 import org.ldfi.lineage.graph.DerivedTrace;
 import org.ldfi.lineage.graph.ResultTable;
@@ -65,7 +66,9 @@ final class FailureGoal implements Goal {
     public void acceptSet(int classIndex, Derivation run, Workspace.Status status) {
         IntList faults = workspace.scenario.getInjectedFaults();
         if (!run.undetermined && !workspace.incompleteRuns.contains(classIndex, faults) && isMinimal(classIndex)) {
-            Cause cause = FailurePath.traceFailure(DerivedTrace.ofRoot(run, workspace.graph))
+            Cause cause = FailurePath.traceFailure(
+                            new SurvivingTrace(DerivedTrace.ofRoot(run, workspace.graph), workspace.domain.exports())
+                                    .getRoot())
                     .cause();
             classesBySet
                     .computeIfAbsent(new CausedSet(cause, new IntArrayList(faults)), absent -> new BitSet())

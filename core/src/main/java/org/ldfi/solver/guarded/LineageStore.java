@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.ContractViolationException;
 import org.ldfi.lineage.graph.FragmentStore;
 import org.ldfi.lineage.graph.RequestPartition;
+import org.ldfi.lineage.graph.proto.ExportMessage;
 import org.ldfi.lineage.graph.proto.IncompleteRun;
 import org.ldfi.lineage.graph.proto.LineageDelta;
 import org.ldfi.lineage.graph.proto.Observation;
@@ -37,6 +38,7 @@ final class LineageStore {
     private int publishedClassCount;
     private boolean offersProbes;
     private Map<String, String> serviceDigests = Map.of();
+    private List<ExportMessage> exports = List.of();
     private final @Nullable ByteString warmLineage;
     private @Nullable LineageReuse reuse;
     private boolean hasPublishedFragment;
@@ -90,6 +92,9 @@ final class LineageStore {
         Observation parsed = SolverCodec.parseMessage(Observation.parser(), observation);
         int knownCount = stateCount + unpublished.getAttributeTestsCount();
         offersProbes |= parsed.getOffersProbes();
+        if (parsed.getExportsCount() > 0) {
+            exports = parsed.getExportsList();
+        }
         if (judgement.outcome() == Outcome.MISSING_EVIDENCE && !experiment.isProbe()) {
             hasIncompleteRun = true;
             IncompleteRun.Builder run = unpublished
@@ -177,6 +182,7 @@ final class LineageStore {
         ByteString delta = unpublished
                 .setAttributesTraced(partition.isAttributesTraced())
                 .addAllRulePromises(getRulePromises())
+                .addAllExports(exports)
                 .build()
                 .toByteString();
         unpublished.clear();

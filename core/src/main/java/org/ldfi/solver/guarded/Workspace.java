@@ -148,6 +148,7 @@ final class Workspace {
                 domain.index(),
                 () -> new Program(
                         graph,
+                        domain.exports(),
                         options.filter(),
                         options.maxCrashes(),
                         getAllClasses().stream()

@@ -161,7 +161,8 @@ public final class EvidenceReader {
                 stateKeys,
                 checkKeys,
                 new RulePromises(endpointBehavior, independentAttempts),
-                Map.of());
+                Map.of(),
+                null);
     }
 
     private static Map<String, String> readDigests(JsonParser json) throws MalformedAnswerException {

@@ -17,6 +17,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.FailurePath;
+import org.ldfi.lineage.SurvivingTrace;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Results;
 import org.ldfi.model.SpanKind;
@@ -82,11 +83,13 @@ final class CauseFinder {
             Cause cause;
             try {
                 int root = roots.getInt(chooseOption(roots.size(), () -> graph.getUsage(roots.getInt(0))));
-                cause = traceCause(createNode(new Item(program.root.shape(), root, 0), ROOT_END_MS, true));
+                cause = traceCause(program, createNode(new Item(program.root.shape(), root, 0), ROOT_END_MS, true));
             } catch (TooManyVariantsException exception) {
                 break;
             }
-            if (cause.mechanism().contains(SlowestCalls.VARIOUS)) {
+            if (cause == null) {
+                break;
+            } else if (cause.mechanism().contains(SlowestCalls.VARIOUS)) {
                 return new Outcome(null, variousUsage, slowestCalls.tiedSlots);
             } else if (common != null && !common.equals(cause)) {
                 break;
@@ -99,8 +102,11 @@ final class CauseFinder {
         return new Outcome(null, differingUsage, IntList.of());
     }
 
-    static Cause traceCause(TraceNode root) {
-        return FailurePath.traceFailure(root).cause().withoutFormerIds();
+    /** Returns null if the cause needs the whole trace: a lazy one shows only the slowest call of a late handler, and that call may be lost. */
+    static @Nullable Cause traceCause(Program program, TraceNode root) {
+        SurvivingTrace trace = new SurvivingTrace(root, program.exports);
+        Cause cause = FailurePath.traceFailure(trace.getRoot()).cause().withoutFormerIds();
+        return trace.hasLateHandler() ? null : cause;
     }
 
     private int chooseOption(int optionCount, IntSupplier findDifferingUsage) {

@@ -41,14 +41,17 @@ final class LaneCauses {
         program = evaluator.program;
     }
 
+    /** Leaves out the lanes whose lazy trace does not show their cause. */
     Map<Cause, LaneMask> groupByCause(LaneRun root, LaneMask failing) {
         Map<Cause, LaneMask> lanesByCause = new LinkedHashMap<>();
         for (LaneMask remaining = failing; !remaining.isEmpty(); remaining = remaining.subtract(agreeing)) {
             lane = remaining.getFirstLane();
             agreeing = remaining;
             Cause cause = CauseFinder.traceCause(
-                    createNode(program.root.shape(), root, 0, CauseFinder.ROOT_END_MS, Reading.ALL));
-            lanesByCause.merge(cause, agreeing, LaneMask::unite);
+                    program, createNode(program.root.shape(), root, 0, CauseFinder.ROOT_END_MS, Reading.ALL));
+            if (cause != null) {
+                lanesByCause.merge(cause, agreeing, LaneMask::unite);
+            }
             evaluator.traceCount++;
         }
         return lanesByCause;

@@ -15,6 +15,7 @@ import org.ldfi.lineage.graph.ResultTable;
 import org.ldfi.lineage.graph.Rule;
 import org.ldfi.model.FaultFilter;
 import org.ldfi.model.Request;
+import org.ldfi.model.SpanExports;
 import org.ldfi.model.SpanKind;
 
 /** One version of a lineage graph with its request classes, compiled for the {@link Evaluator}. All threads share it. */
@@ -45,6 +46,7 @@ public final class Program {
     final int targetThresholdCount;
 
     final ResultTable results;
+    final SpanExports exports;
     final int classCount;
 
     /** By attribute test, the classes for which it is true and those for which it is false. */
@@ -68,7 +70,9 @@ public final class Program {
     private final long[] keysByResult;
 
     /** @param requests one request of each class */
-    public Program(LineageGraph graph, FaultFilter filter, int maxCrashes, List<Request> requests) {
+    public Program(
+            LineageGraph graph, SpanExports exports, FaultFilter filter, int maxCrashes, List<Request> requests) {
+        this.exports = exports;
         ProgramCompiler compiler = new ProgramCompiler(graph);
         root = compiler.root;
         nodeCount = compiler.nodes.size();

@@ -254,16 +254,16 @@ final class SetEnumerator {
                 if (!seeksHypotheses) {
                     LaneMask failing =
                             lanes.subtract(run.getLanes(ResultTable.PASS)).subtract(undetermined);
-                    LaneMask untraced = failing.intersect(run.inexactTraces);
+                    Map<Cause, LaneMask> lanesByCause = causes.groupByCause(run, failing.subtract(run.inexactTraces));
+                    LaneMask untraced = lanesByCause.values().stream().reduce(failing, LaneMask::subtract);
                     if (!untraced.isEmpty()) {
                         untracedSets.add(
                                 new UntracedSet(List.copyOf(faults), untraced.toClasses(evaluator.arrays.laneCount)));
                     }
-                    causes.groupByCause(run, failing.subtract(untraced))
-                            .forEach((cause, group) -> faultsByFailure.merge(
-                                    new Failure(cause, group.toClasses(evaluator.arrays.laneCount)),
-                                    candidate,
-                                    FaultTrie::unite));
+                    lanesByCause.forEach((cause, group) -> faultsByFailure.merge(
+                            new Failure(cause, group.toClasses(evaluator.arrays.laneCount)),
+                            candidate,
+                            FaultTrie::unite));
                 } else if (!undetermined.isEmpty()) {
                     undeterminedSets.add(new UndeterminedSet(
                             List.copyOf(faults),

@@ -9,6 +9,7 @@ import org.ldfi.lineage.graph.proto.LineageDelta;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.model.Fault;
+import org.ldfi.model.SpanExports;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SolverCodec;
@@ -31,7 +32,11 @@ final class Programs {
                 .map(delta -> {
                     lineage.mergeDelta(SolverCodec.parseMessage(LineageDelta.parser(), delta.substring(1)));
                     return new Program(
-                            lineage.listDomains().get(0).graph(), options.filter(), maxFaults, options.requests());
+                            lineage.listDomains().get(0).graph(),
+                            SpanExports.NONE,
+                            options.filter(),
+                            maxFaults,
+                            options.requests());
                 })
                 .toList();
     }
