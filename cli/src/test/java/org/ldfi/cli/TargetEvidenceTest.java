@@ -76,6 +76,26 @@ class TargetEvidenceTest {
                 .contains("the fault set [" + fault + "] with 'pass'", "'fail' (charged twice)", "[second-answer]");
     }
 
+    /** The process then exits, answers the next experiment on the same line, or ignores the end of its input. */
+    @ParameterizedTest
+    @CsvSource({
+"crash:bank.0, break, pass",
+"crash:bank.0, pass, time.sleep(600)",
+"drop-request:pay@1, pass, time.sleep(600)",
+"drop-response:pay@1, pass, time.sleep(600)"})
+    void secondAnswerWithoutALineFeedLeavesNoVerdict(String fault, String afterAnswer, String afterInput) throws IOException {
+            CommandResult result = runCampaign("""
+                    for message in map(json.loads, sys.stdin):
+                        write_run(message, run_request(message["faults"]))
+                        if "%s" in message["faults"]:
+                            print(json.dumps({"id": message["id"], "outcome": "fail", "spans": []}), end="", flush=True)
+                            %s
+                    %s
+                    """.formatted(fault, afterAnswer, afterInput), "--workers", "1");
+
+            assertThat(joinLines(result.assertExitCode(ExitCode.INCOMPLETE))).contains("[second-answer]");
+    }
+
     @Test
     void strayLineHidesNoSecondAnswer() throws IOException {
         CommandResult result = runCampaign("""

@@ -33,7 +33,7 @@ final class AnswerReader {
     private record Question(long id, @Nullable FaultSet faults, CompletableFuture<Optional<Answer>> answer) {}
 
     AnswerReader(InputStream output, SecondAnswerCheck secondAnswers) {
-        this.lines = new LineReader(output, EvidenceReader.MAX_ANSWER_BYTES);
+        this.lines = new LineReader(output, EvidenceReader.MAX_ANSWER_BYTES, this::checkPartialLine);
         this.secondAnswers = secondAnswers;
     }
 
@@ -63,8 +63,10 @@ final class AnswerReader {
             for (ByteBuffer line = lines.readLine(); line != null; line = lines.readLine()) {
                 readLine(line);
             }
+            readUnterminatedLine();
         } catch (IOException e) {
             // The process has been stopped, which ends its output.
+            readUnterminatedLine();
         } catch (RuntimeException | Error e) {
             recordUnreadableLine(e);
         } finally {
@@ -76,12 +78,39 @@ final class AnswerReader {
         try {
             recordAnswer(EvidenceReader.parseAnswer(line));
         } catch (MalformedAnswerException e) {
+            checkSecondAnswers(line);
             if (!recordFailure(new TargetException("the target's answer is malformed: " + e.getMessage()))) {
                 // It is a log line, like those of the standard error that the process shares with this one.
                 System.err.println(StandardCharsets.UTF_8.decode(line));
             }
         } catch (LimitExceededException e) {
             recordUnreadableLine(e);
+        }
+    }
+
+    /** An idle process may never end this line. Only one that may end with an answer is parsed. */
+    private void checkPartialLine(ByteBuffer line) {
+        if (line.get(line.limit() - 1) == '}' && isIdle()) {
+            checkSecondAnswers(line);
+        }
+    }
+
+    /** The bytes after the last line feed answer no question. */
+    private void readUnterminatedLine() {
+        ByteBuffer line = lines.getPartialLine();
+        if (line.hasRemaining()) {
+            checkSecondAnswers(line);
+            if (isIdle()) {
+                System.err.println(StandardCharsets.UTF_8.decode(line));
+            }
+        }
+    }
+
+    /** A second answer without a line feed is at the start of {@code line}, before whatever the process has written next. */
+    private synchronized void checkSecondAnswers(ByteBuffer line) {
+        LastAnswer last = lastAnswer;
+        if (last != null) {
+            EvidenceReader.parseLeadingAnswers(line).forEach(answer -> secondAnswers.checkAnswer(answer, last));
         }
     }
 

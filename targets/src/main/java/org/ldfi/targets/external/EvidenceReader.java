@@ -49,8 +49,7 @@ public final class EvidenceReader {
 
     /** Parses the remaining bytes of {@code line}, which must be backed by an array. */
     public static Answer parseAnswer(ByteBuffer line) throws MalformedAnswerException {
-        try (JsonParser json = FACTORY.createParser(
-                ObjectReadContext.empty(), line.array(), line.arrayOffset() + line.position(), line.remaining())) {
+        try (JsonParser json = createParser(line)) {
             if (json.nextToken() != JsonToken.START_OBJECT) {
                 throw new MalformedAnswerException("the line is not a JSON object");
             }
@@ -66,6 +65,24 @@ public final class EvidenceReader {
             // process id.
             throw new MalformedAnswerException("the line is not valid JSON\n" + e.getOriginalMessage());
         }
+    }
+
+    /** Returns the answers with which {@code text} starts, up to the first bytes that are no complete answer. */
+    static List<Answer> parseLeadingAnswers(ByteBuffer text) {
+        List<Answer> answers = new ArrayList<>();
+        try (JsonParser json = createParser(text)) {
+            while (json.nextToken() == JsonToken.START_OBJECT) {
+                answers.add(readAnswer(json, null));
+            }
+        } catch (MalformedAnswerException | JacksonException e) {
+            // The rest is a log message, or is not written yet.
+        }
+        return answers;
+    }
+
+    private static JsonParser createParser(ByteBuffer text) {
+        return FACTORY.createParser(
+                ObjectReadContext.empty(), text.array(), text.arrayOffset() + text.position(), text.remaining());
     }
 
     /** A trace of a probe is an answer too, but needs no id of its own: it has {@code defaultId}. */

@@ -1,5 +1,6 @@
 package org.ldfi.targets.external;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -11,11 +12,14 @@ import org.ldfi.model.LimitExceededException;
 final class LineReader {
     private final InputStream input;
     private final int maxLineBytes;
+    private final Consumer<ByteBuffer> partialLineListener;
     private byte[] buffer = new byte[8192];
     private int start;
     private int end;
 
-    LineReader(InputStream input, int maxLineBytes) {
+    /** @param partialLineListener gets the start of a line before each read that may wait for its end */
+    LineReader(InputStream input, int maxLineBytes, Consumer<ByteBuffer> partialLineListener) {
+        this.partialLineListener = partialLineListener;
         this.input = input;
         this.maxLineBytes = maxLineBytes;
     }
@@ -41,11 +45,19 @@ final class LineReader {
             if (end == buffer.length) {
                 buffer = Arrays.copyOf(buffer, (int) Math.min(2L * end, maxLineBytes + 1L));
             }
+            if (end > 0) {
+                partialLineListener.accept(getPartialLine());
+            }
             int byteCount = input.read(buffer, end, buffer.length - end);
             if (byteCount < 0) {
                 return null;
             }
             end += byteCount;
         }
+    }
+
+    /** Returns the bytes that have been read after the last returned line. */
+    ByteBuffer getPartialLine() {
+        return ByteBuffer.wrap(buffer, start, end - start);
     }
 }
