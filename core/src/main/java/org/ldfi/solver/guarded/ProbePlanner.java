@@ -84,9 +84,15 @@ final class ProbePlanner {
         return Keys.combine(hypothesisKey, Arrays.hashCode(script.toByteArray()));
     }
 
-    /** Adds the probes for the job's part of {@code proposals} to {@code answer}. */
+    /** Adds the probes for the job's part of {@code proposals} to {@code answer}, or nothing if the work limit ends the planning. */
     void planProbes(List<WitnessPathMap.Proposal> proposals, JobAnswer.Builder answer) {
         answer.getProbesList().forEach(this::countBytes);
+        answer.mergeFrom(createProbes(proposals));
+    }
+
+    /** Returns an answer with only the probes and their keys. A round waits for a probe of each key. */
+    private JobAnswer createProbes(List<WitnessPathMap.Proposal> proposals) {
+        JobAnswer.Builder answer = JobAnswer.newBuilder();
         for (WitnessPathMap.Proposal proposal : proposals) {
             if (Parts.containsHypothesis(job, proposal) && isProbed(proposal)) {
                 HandlerScripts scripts = getScripts(proposal);
@@ -125,6 +131,7 @@ final class ProbePlanner {
                 durationMs += scripts.estimateDurationMs(script);
             }
         }
+        return answer.build();
     }
 
     private void countBytes(MessageLite message) {
