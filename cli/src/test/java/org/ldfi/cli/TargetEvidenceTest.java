@@ -79,12 +79,14 @@ class TargetEvidenceTest {
     /** The process then exits, answers the next experiment on the same line, or ignores the end of its input. */
     @ParameterizedTest
     @CsvSource({
-"crash:bank.0, break, pass",
-"crash:bank.0, pass, time.sleep(600)",
-"drop-request:pay@1, pass, time.sleep(600)",
-"drop-response:pay@1, pass, time.sleep(600)"})
-    void secondAnswerWithoutALineFeedLeavesNoVerdict(String fault, String afterAnswer, String afterInput) throws IOException {
-            CommandResult result = runCampaign("""
+        "crash:bank.0, break, pass",
+        "crash:bank.0, pass, time.sleep(600)",
+        "drop-request:pay@1, pass, time.sleep(600)",
+        "drop-response:pay@1, pass, time.sleep(600)"
+    })
+    void secondAnswerWithoutALineFeedLeavesNoVerdict(String fault, String afterAnswer, String afterInput)
+            throws IOException {
+        CommandResult result = runCampaign("""
                     for message in map(json.loads, sys.stdin):
                         write_run(message, run_request(message["faults"]))
                         if "%s" in message["faults"]:
@@ -93,7 +95,7 @@ class TargetEvidenceTest {
                     %s
                     """.formatted(fault, afterAnswer, afterInput), "--workers", "1");
 
-            assertThat(joinLines(result.assertExitCode(ExitCode.INCOMPLETE))).contains("[second-answer]");
+        assertThat(joinLines(result.assertExitCode(ExitCode.INCOMPLETE))).contains("[second-answer]");
     }
 
     @Test

@@ -81,6 +81,16 @@ class UnreachedFaultTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void sameTargetsWithoutADefectGetAVerdict(SearchOptions.Mode mode) {
+        for (long seed : SEEDS) {
+            Search search = runSearch(createHonestTarget(mode, seed), createOptions(mode, 1 + (int) (seed % 2)), seed);
+
+            assertThat(search.getStatus()).as("the status with seed %d", seed).isEqualTo(Search.Status.COMPLETE);
+        }
+    }
+
     @Test
     void messageNamesTheFaultAndBothCauses() {
         Search search = runSearch(createLossyTarget(), createOptions(SearchOptions.Mode.GUARDED, 1), 1);

@@ -1,10 +1,10 @@
 package org.ldfi.targets.external;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.LimitExceededException;
 

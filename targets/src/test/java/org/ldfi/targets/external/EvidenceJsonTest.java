@@ -128,7 +128,8 @@ class EvidenceJsonTest {
     @Test
     void lineOfTheMaximumLengthIsReadAndALongerOneIsRejected() throws IOException, MalformedAnswerException {
         String text = "a\n" + "b".repeat(20_000) + "\n" + "c".repeat(20_001) + "\n";
-        LineReader reader = new LineReader(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)), 20_000, partialLine -> {});
+        LineReader reader = new LineReader(
+                new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)), 20_000, partialLine -> {});
         assertThat(reader.readLine().remaining()).isEqualTo(1);
         assertThat(reader.readLine().remaining()).isEqualTo(20_000);
         assertThatThrownBy(reader::readLine).hasMessageContaining("limit of 20000 bytes");
