@@ -77,7 +77,7 @@ On 8c7430eb, 12,660 new differential cases agreed. The two independent checkers 
 | case | difference | on 40ddd63c |
 | --- | --- | --- |
 | `telemetry-76910628` and `telemetry-77150678` of version 2 | A set with `service-delay` that loses its spans is listed under another finding. [Fixed since](bugs/predicted-cause-ignores-lost-spans.md). | The same |
-| `counters-77000556` of version 2 | A needless fallback to the whole-run search; not examined | The same |
+| `counters-77000556` of version 2 | A needless fallback to the whole-run search, [fixed since](bugs/probed-keys-without-probes.md) | The same |
 | `counters-77220636` | `formula` passed its work limit, which now counts more, and encoded the diagram. The checker ignores clauses with auxiliary variables. A SAT check accepts the 20 failing sets, and none of them with one fault less. | Agrees |
 
 The first checker needed two changed lines, because `Finding` has other members. These 124 cases took over 40 s, and were not compared (`v1` and `v2` are the checkers, and `f` their mode `features`):

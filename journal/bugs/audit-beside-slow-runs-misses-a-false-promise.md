@@ -13,4 +13,4 @@ The tester then showed the same with timeouts of 30 and 60 s: a round without pa
 
 **Test.** `SlowRunsTest.auditIsRepeatedIfASlowRunRevealsAFallback`, and `RoundRunsTest.stragglerCountsAsSlowOnlyOutsideAWave`.
 
-**Not covered.** An ordinary early audit, beside the last rounds of quick runs, is still not repeated. Doing so would add a round to most campaigns.
+An ordinary early audit, beside the last rounds of quick runs, is [completed in another way](early-audit-misses-the-last-rounds.md).

@@ -83,6 +83,25 @@ class SlowRunsTest {
         assertThat(listAuditedFaults(search)).anyMatch(fault -> fault.contains("backup@1/"));
     }
 
+    /** No run is slow. The early audit opens before any run has shown the last fallback, below which the handler of "cache" is copied. */
+    @ParameterizedTest
+    @CsvSource({"AUTO, 4", "AUTO, 24", "OFF, 12"})
+    void auditTestsAFallbackThatOnlyTheLastRoundsReveal(SearchOptions.Packing packing, int callerCount) {
+        String cacheCall = "call: cache.get, timeout_ms: 100, map: {timeout: ok, unavailable: ok}";
+        String storeCall = "call: store.get, timeout_ms: 20, fallback_on: [timeout]";
+        Mesh mesh = createMesh(
+                callerCount,
+                "{call: caller%d.get, timeout_ms: 400, map: {timeout: ok, unavailable: ok}}",
+                "{%1$s}, {%2$s, fallback: {name: replica, %2$s, fallback: {name: backup, %1$s}}}"
+                        .formatted(cacheCall, storeCall));
+        Search search = createSearch(mesh, packing, 3);
+
+        new ClockedCampaign(search, new Emulator(mesh)::run, 0).runToEnd(1, nowMs -> false, execution -> {});
+
+        assertThat(search.getStatus()).isEqualTo(Search.Status.COMPLETE);
+        assertThat(listAuditedFaults(search)).anyMatch(fault -> fault.contains("backup@1/"));
+    }
+
     /** The mesh's times are multiplied by 10,000. In some schedules another run shows first what a slow one was to show. */
     @Test
     void slowRunThatEndsDuringThePlanningAndAddsNothingKeepsTheGuardedSearch() {

@@ -76,6 +76,7 @@ public final class Lineage {
     private final List<IncompleteRun> incompleteRuns = new ArrayList<>();
     private SharedRules sharedRules = new SharedRules(RulePromises.NONE, Map.of());
     private SpanExports exports = SpanExports.NONE;
+    private int version;
 
     public Lineage(List<Long> seeds, List<Request> requests, List<String> classBy, FaultFilter filter) {
         this.seeds = seeds;
@@ -98,9 +99,11 @@ public final class Lineage {
                     new SharedRules(RulePromises.parseNames(delta.getRulePromisesList()), delta.getServiceDigestsMap());
             sharedRules.importFacts(delta.getReused());
         }
-        for (Fragment fragment : delta.getFragmentsList()) {
-            graphs.computeIfAbsent(fragment.getGraphKey(), this::createGraph).addFragment(fragment);
-        }
+        version++;
+        delta.getFragmentsList().forEach(fragment -> graphs.computeIfAbsent(fragment.getGraphKey(), this::createGraph));
+        graphs.values().forEach(graph -> graph.lineageVersion = version);
+        delta.getFragmentsList()
+                .forEach(fragment -> graphs.get(fragment.getGraphKey()).addFragment(fragment));
         if (delta.getFragmentsCount() > 0) {
             linkAlternatives();
         }
@@ -112,6 +115,11 @@ public final class Lineage {
         }
         incompleteRuns.addAll(delta.getIncompleteRunsList());
         probedKeys.addAll(delta.getProbedKeysList());
+    }
+
+    /** Returns the number of merged deltas, without those of failing sets. */
+    public int getVersion() {
+        return version;
     }
 
     /** What one graph links may let another copy a state, and so link more. */

@@ -73,6 +73,9 @@ public final class LineageGraph {
     /** The revision that is being built. */
     private int revision = 1;
 
+    /** The version of the lineage that is being merged. */
+    int lineageVersion;
+
     private volatile @Nullable SuccessorGuesser guesser;
 
     /** An {@link Action.Prefix}, whose stage is the action of {@code state}. */
@@ -306,7 +309,7 @@ public final class LineageGraph {
             Optional.ofNullable(race.kind().failureResult()).ifPresent(results::intern);
         }
         opaqueRuleSeen |= action instanceof Action.SelectByContext;
-        State state = new State(key, rule, action, children, result);
+        State state = new State(key, rule, action, children, result, lineageVersion);
         states.put(key, state);
         markChanged(rule);
         return state;

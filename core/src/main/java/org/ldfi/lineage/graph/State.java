@@ -19,6 +19,8 @@ public final class State {
     public final Child[] children;
     /** The result id of an {@link Action.End}. */
     public final int result;
+    /** The first version of the lineage that holds this state. */
+    public final int lineageVersion;
 
     /** Equal for the states that have the same successors, by the target's promises. */
     long sharedKey;
@@ -34,7 +36,8 @@ public final class State {
     private @Nullable State firstSuccessor;
     private long firstGuard;
 
-    State(long key, Rule rule, Action action, Child[] children, int result) {
+    State(long key, Rule rule, Action action, Child[] children, int result, int lineageVersion) {
+        this.lineageVersion = lineageVersion;
         this.key = key;
         this.sharedKey = key;
         this.observedKey = key;

@@ -226,7 +226,14 @@ public final class SuccessorGuesser {
 
     private Guess createEnd(State state, long key, int result) {
         return new Guess(
-                new State(key, state.rule, new Action.End(results.getName(result), 0), NO_CHILDREN, result), key);
+                new State(
+                        key,
+                        state.rule,
+                        new Action.End(results.getName(result), 0),
+                        NO_CHILDREN,
+                        result,
+                        state.lineageVersion),
+                key);
     }
 
     private @Nullable Guess findGuess(State state) {
@@ -253,6 +260,6 @@ public final class SuccessorGuesser {
                         .findFirst()
                         .orElse(child))
                 .toArray(Child[]::new);
-        return new State(key, rule, example.action, children, example.result);
+        return new State(key, rule, example.action, children, example.result, example.lineageVersion);
     }
 }

@@ -16,7 +16,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.Derivation;
+import org.ldfi.lineage.graph.State;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
@@ -92,7 +94,8 @@ final class AuditSampler {
                 faults.faults().stream().mapToInt(fault -> Objects.requireNonNull(faultNumbers.get(fault))));
     }
 
-    /** Adds up to {@code count} distinct sets of the job's size, each reached by the run of those before it. */
+    /** Adds up to {@code count} distinct sets of the job's size, each reached by the run of those before it. It leaves out those that the job's
+     * {@code audited_version} derives, since the earlier audit's sample stands for them. */
     static void sampleSets(Workspace workspace, Job job, int count, SplittableRandom random, AnswerBuilder answer) {
         int size = job.getSize();
         // Another early audit is repeated only if its sample is short.
@@ -101,7 +104,11 @@ final class AuditSampler {
         for (IncompleteRuns.Key set :
                 PromiseAudit.chooseSets(workspace, size, Math.min(MAX_PROMISE_SET_COUNT, count / 2), random)) {
             sampled.add(set);
-            addRun(workspace, set.classIndex(), new IntArrayList(set.faults()), random, answer);
+            IntList setFaults = new IntArrayList(set.faults());
+            workspace.scenario.replaceInjected(setFaults);
+            if (reachesUnauditedState(workspace.deriveRun(set.classIndex()), job.getAuditedVersion())) {
+                addRun(workspace, set.classIndex(), setFaults, random, answer);
+            }
         }
         IntList faults = workspace.scenario.getInjectedFaults();
         int minCount = Math.min(count, MIN_TRIED_SAMPLE_COUNT);
@@ -125,11 +132,24 @@ final class AuditSampler {
                 IntList pool = tryCount % 2 == 0 || newFaults.isEmpty() ? reached : newFaults;
                 run = injectRandomFault(workspace, classIndex, pool, maxDrawCount, random);
             }
-            if (run.isPass() && sampled.add(new IncompleteRuns.Key(classIndex, new IntOpenHashSet(faults)))) {
+            if (run.isPass()
+                    && sampled.add(new IncompleteRuns.Key(classIndex, new IntOpenHashSet(faults)))
+                    && reachesUnauditedState(run, job.getAuditedVersion())) {
                 addRun(workspace, classIndex, faults, random, answer);
             }
         }
         answer.message.setCandidateCount(answer.message.getCandidateCount() + sampled.size());
+    }
+
+    private static boolean reachesUnauditedState(Derivation run, int auditedVersion) {
+        return isUnaudited(run.finalState, auditedVersion)
+                || Arrays.stream(run.steps)
+                        .anyMatch(step -> isUnaudited(step.state(), auditedVersion)
+                                || reachesUnauditedState(step.run(), auditedVersion));
+    }
+
+    private static boolean isUnaudited(@Nullable State state, int auditedVersion) {
+        return state != null && state.lineageVersion > auditedVersion;
     }
 
     /** Returns the run with one more fault of {@code pool}. In an early audit many lead to a hypothesis, so it draws again after those. */

@@ -8,8 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.solver.AuditExtension;
@@ -34,6 +36,7 @@ final class Audits {
     private final SearchOptions options;
     private final StrategyContext context;
     private final OpenQuestions questions;
+    private final LineageStore store;
     private final Map<Experiment, Integer> sizesByRun = new HashMap<>();
     private final Queue<Block> blocks = new ArrayDeque<>();
 
@@ -46,10 +49,14 @@ final class Audits {
     /** By size, the digests of the provisional audits that found enough sets. They are checked once the size is determined. */
     private final Map<Integer, Long> provisionalDigests = new HashMap<>();
 
+    /** By size, the lineage versions of the other early audits that found enough sets. A later version needs an audit of what it has added. */
+    private final Map<Integer, Integer> auditedVersions = new HashMap<>();
+
     /** The audits up to this size have been opened. */
     private int openedSize;
 
-    Audits(SearchOptions options, StrategyContext context, OpenQuestions questions) {
+    Audits(SearchOptions options, StrategyContext context, OpenQuestions questions, LineageStore store) {
+        this.store = store;
         this.options = options;
         this.context = context;
         this.questions = questions;
@@ -61,14 +68,21 @@ final class Audits {
         return openCountsBySize.isEmpty() ? size : Math.min(size, openCountsBySize.firstKey() - 1);
     }
 
-    /** Opens the audits up to {@code size} that have not been opened. */
+    /** Opens the audits up to {@code size} that have not been opened, and those of the states that an early audit has not known. */
     void openAudits(int size, int determinedSize) {
+        IntStream.rangeClosed(1, size)
+                .filter(this::hasUnauditedVersion)
+                .forEach(auditedSize -> openAudit(auditedSize, determinedSize, false));
         while (openedSize < size) {
             openAudit(++openedSize, determinedSize, false);
         }
     }
 
-    /** Opens the same beside slow runs, after which they might take as long again. It also repeats those that an earlier lineage left short. */
+    private boolean hasUnauditedVersion(int size) {
+        return auditedVersions.getOrDefault(size, Integer.MAX_VALUE) < store.getVersion();
+    }
+
+    /** Opens the new ones beside slow runs, after which they might take as long again. It also repeats those that an earlier lineage left short. */
     void openProvisionalAudits(int size, int determinedSize) {
         Arrays.stream(shortSizes.stream().toArray()).forEach(shortSize -> openAudit(shortSize, determinedSize, true));
         while (openedSize < size) {
@@ -87,6 +101,8 @@ final class Audits {
             shortSizes.set(audit.size());
         } else if (audit.isProvisional() && !shortSizes.get(audit.size())) {
             provisionalDigests.put(audit.size(), batch.getAuditDigest());
+        } else if (audit.isEarly() && !shortSizes.get(audit.size())) {
+            auditedVersions.put(audit.size(), batch.getTemplate().getLineageVersion());
         }
         repeatShortAudit(audit.size(), determinedSize);
     }
@@ -152,6 +168,7 @@ final class Audits {
                 isEarly,
                 isEarly ? AuditExtension.NONE : extension,
                 isEarly && awaitsSlowRuns,
-                provisionalDigests.remove(size)));
+                provisionalDigests.remove(size),
+                Objects.requireNonNullElse(auditedVersions.remove(size), 0)));
     }
 }

@@ -84,7 +84,7 @@ public final class GuardedStrategy implements Strategy {
         planner = new JobPlanner(options, context, store);
         listingScope = new ListingScope(store);
         questions = new OpenQuestions(question -> listingScope.restrictListing(planner.openBatch(question)));
-        audits = new Audits(options, context, questions);
+        audits = new Audits(options, context, questions, store);
         probes = new ProbeRuns(options, context);
         firstRuns = new FirstRuns(options, store, planner);
         reporter = new FailureReporter(options, context);

@@ -36,7 +36,6 @@ public final class GuardedWorker implements StrategyWorker {
     private final Lineage lineage;
 
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
-    private int version;
 
     /** The minimal failing sets of the complete sizes. */
     private volatile FailingSetDiagram smallerSets = FailingSetDiagram.NO_SETS;
@@ -67,7 +66,6 @@ public final class GuardedWorker implements StrategyWorker {
         try {
             lineage.mergeDelta(delta);
             workspaces.clearLineageValues();
-            version++;
         } finally {
             lock.writeLock().unlock();
         }
@@ -102,7 +100,7 @@ public final class GuardedWorker implements StrategyWorker {
     public ByteString solveJob(ByteString bytes) {
         Job job = SolverCodec.parseMessage(Job.parser(), bytes);
         return readLineage(() -> {
-            JobAnswer answer = job.getLineageVersion() == version
+            JobAnswer answer = job.getLineageVersion() == lineage.getVersion()
                     ? new JobSolver(job, smallerSets).solveDomains(lineage.listDomains(), workspaces)
                     : JobAnswer.newBuilder().setOutdated(true).build();
             return answer.toByteString();
@@ -111,7 +109,7 @@ public final class GuardedWorker implements StrategyWorker {
 
     /** Returns the lineage version that a job must name. */
     public int getVersion() {
-        return version;
+        return lineage.getVersion();
     }
 
     private void addSmallerSets(SmallerSetsDelta delta) {

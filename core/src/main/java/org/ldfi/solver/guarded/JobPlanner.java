@@ -390,7 +390,7 @@ final class JobPlanner {
         int partCount = countRuleParts();
         if (question instanceof Question.Audit audit) {
             Optional.ofNullable(audit.auditedDigest()).ifPresent(template::setAuditedDigest);
-            template.setIsProvisional(audit.isProvisional());
+            template.setIsProvisional(audit.isProvisional()).setAuditedVersion(audit.auditedVersion());
             // Smaller sizes get a smaller audit, since each is a verdict too.
             template.setKind(JobKind.AUDIT)
                     .setMaxListedCount(audit.extension().maxListedCount())

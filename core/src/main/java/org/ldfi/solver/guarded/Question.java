@@ -55,11 +55,14 @@ sealed interface Question {
      * @param extension what replaces the sample of {@code --audit}, if it is larger
      * @param isProvisional whether it runs beside slow runs, and is repeated if their results reveal a rule or add a copied state
      * @param auditedDigest that of the provisional audit which this one repeats
+     * @param auditedVersion the lineage version of the early audit which this one completes, or 0
      */
     record Audit(
             int size,
             boolean isEarly,
             AuditExtension extension,
             boolean isProvisional,
-            @Nullable Long auditedDigest) implements Question {}
+            @Nullable Long auditedDigest,
+            int auditedVersion)
+            implements Question {}
 }
