@@ -14,7 +14,7 @@ import org.ldfi.model.InputException;
  * A file beside a {@link LogFile} with the offset up to which the log is synced, and its checksum. Damage to the end of the
  * log cannot be told from a torn write by the log alone.
  *
- * <p>An offset is written only after its sync, so it is a true lower bound even if a power loss drops later ones.
+ * <p>An offset is written after the log's sync, and is synced before that record is acknowledged.
  */
 final class SyncMark implements Closeable {
     private static final int MARK_BYTES = Long.BYTES + Integer.BYTES;
@@ -45,6 +45,7 @@ final class SyncMark implements Closeable {
     void writeOffset(long offset) throws IOException {
         file.seek(0);
         file.write(encodeMark(offset));
+        file.getChannel().force(false);
     }
 
     private static byte[] encodeMark(long offset) {

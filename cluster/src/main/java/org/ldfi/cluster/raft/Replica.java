@@ -92,6 +92,9 @@ public final class Replica implements Closeable {
                 .build();
         this.log = log;
         this.commitMark = member.store().openCommitMark();
+        if (voters.listNames().size() == 1) {
+            commitMark.syncEachAdvance();
+        }
         this.scrubber = new Scrubber(member.store(), commitMark, failure::complete);
         this.voterChange = new VoterChange(member, voters);
         this.stateMachine = new RatisStateMachine(

@@ -70,12 +70,13 @@ final class SnapshotWriter extends SimpleStateMachineStorage implements AutoClos
     }
 
     /** Writes and closes {@code snapshot}. The future completes when it is synced.
-     * {@code isRewritten} says whether a snapshot at the same position is written again. */
+     * {@code isRewritten} says whether a damaged snapshot at the same position is written again. */
     CompletableFuture<LogPosition> write(LogPosition position, LogStateMachine.Snapshot snapshot, boolean isRewritten) {
         CompletableFuture<LogPosition> result = new CompletableFuture<>();
         executor.execute(() -> {
             try (snapshot) {
-                if (position.getIndex() > getLatestPosition().getIndex() || (isRewritten && position.getIndex() >= 0)) {
+                if (position.getIndex() > getLatestPosition().getIndex()
+                        || (isRewritten && position.getIndex() >= 0 && !isIntact(position))) {
                     writeFile(position, snapshot);
                 }
             } catch (IOException | RuntimeException | Error e) {
@@ -87,6 +88,16 @@ final class SnapshotWriter extends SimpleStateMachineStorage implements AutoClos
             result.complete(getLatestPosition());
         });
         return result;
+    }
+
+    /** A snapshot and its digest are two files, so a crash while an intact pair is replaced could leave them unequal. */
+    private boolean isIntact(LogPosition position) {
+        try {
+            getFiles().verifySnapshot(position);
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     private void writeFile(LogPosition position, LogStateMachine.Snapshot snapshot) throws IOException {

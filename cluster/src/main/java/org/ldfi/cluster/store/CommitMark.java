@@ -17,7 +17,7 @@ import org.ldfi.files.SyncedFiles;
  *
  * <p>An invalid entry at the end of the log is a torn write only if it lies after this index; otherwise it is damage to
  * acknowledged data. The term protects the file {@code raft-meta}, to which Ratis gives no checksum. Both values are
- * lower bounds, so the file need not be synced before an acknowledgement, and an invalid file is ignored.
+ * lower bounds, so an invalid file is ignored. Only a cluster of one syncs it before an acknowledgement.
  */
 public final class CommitMark implements Closeable {
     private static final int VALUE_BYTES = 2 * Long.BYTES;
@@ -25,6 +25,7 @@ public final class CommitMark implements Closeable {
     private final FileChannel channel;
     private final AtomicBoolean isDirty = new AtomicBoolean();
     private Value value;
+    private boolean syncsEachAdvance;
 
     record Value(long term, long index) {}
 
@@ -57,8 +58,17 @@ public final class CommitMark implements Closeable {
         if (!next.equals(value)) {
             value = next;
             channel.write(encodeValue(next), 0);
-            isDirty.set(true);
+            if (syncsEachAdvance) {
+                channel.force(false);
+            } else {
+                isDirty.set(true);
+            }
         }
+    }
+
+    /** Makes {@link #advanceMark} sync the file, for a log whose entries no other coordinator has. */
+    public synchronized void syncEachAdvance() {
+        syncsEachAdvance = true;
     }
 
     public void syncMark() throws IOException {

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.ldfi.cluster.FileSyncs;
 import org.ldfi.model.InputException;
 
 class LogFileTest {
@@ -40,6 +41,16 @@ class LogFileTest {
             assertThat(readLog()).isEqualTo(recovered);
         }
         assertThat(previousCount).isEqualTo(PAYLOADS.size());
+    }
+
+    /** Otherwise damage to an acknowledged record would look like a torn write after a power loss. */
+    @Test
+    void theMarkIsSyncedAfterTheRecordAndBeforeAnAppendReturns() throws IOException {
+        try (LogFile file = LogFile.open(getPath(), payload -> {})) {
+            assertThat(FileSyncs.listSyncedFiles(
+                            getPath().getParent(), () -> file.appendRecord(ByteString.copyFromUtf8("new"))))
+                    .containsExactly(getPath(), SyncMark.getPath(getPath()));
+        }
     }
 
     @Test
