@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.ldfi.campaign.CampaignClient;
 import org.ldfi.campaign.GroupStatus;
 import org.ldfi.campaign.proto.CampaignStatus;
+import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.files.SyncedFiles;
 import org.ldfi.report.format.HtmlReport;
 import org.ldfi.report.store.CampaignDirectoryWriter;
@@ -25,8 +26,8 @@ final class DashboardReports {
     private final Supplier<ClusterConnection> connections;
     private final Map<Version, String> reportsByVersion = new LinkedHashMap<>(MAX_CACHED_COUNT, 1, true);
 
-    /** A restored cluster may reuse a {@code campaignId}. A resume or a retraction changes {@code revision}. */
-    private record Version(long campaignId, long submittedAtEpochMs, long revision) {}
+    /** A resume or a retraction changes {@code revision}. After a restore a campaign may end again with the same one, but not the same summary. */
+    private record Version(CampaignSummary summary, long revision) {}
 
     DashboardReports(Supplier<ClusterConnection> connections) {
         this.connections = connections;
@@ -81,7 +82,7 @@ final class DashboardReports {
             throw new IncompleteException("campaign " + campaignId
                     + " ended under an earlier release that saved no snapshot of it; run 'ldfi export' first");
         }
-        Version version = new Version(campaignId, status.getSummary().getSubmittedAtEpochMs(), status.getRevision());
+        Version version = new Version(status.getSummary(), status.getRevision());
         String report = reportsByVersion.get(version);
         if (report == null) {
             report = exportReport(cluster, status, directory);

@@ -16,18 +16,18 @@ import org.ldfi.cluster.node.CoordinatorNode;
 import org.ldfi.cluster.node.WorkerNode;
 
 /** Coordinators and workers on threads of the test's process, which restart much faster than processes do. */
-final class InProcessNodes implements AutoCloseable {
+public final class InProcessNodes implements AutoCloseable {
     private final ClusterDirectory directory;
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final Map<String, RunningNode> nodes = new HashMap<>();
 
     private record RunningNode(CountDownLatch stop, Future<?> end) {}
 
-    InProcessNodes(ClusterDirectory directory) {
+    public InProcessNodes(ClusterDirectory directory) {
         this.directory = directory;
     }
 
-    void startNode(String name) {
+    public void startNode(String name) {
         CountDownLatch stop = new CountDownLatch(1);
         Path dataDirectory = directory.getDataDirectory(name);
         nodes.put(name, new RunningNode(stop, executor.submit(() -> {
@@ -40,7 +40,7 @@ final class InProcessNodes implements AutoCloseable {
         })));
     }
 
-    void stopNode(String name) {
+    public void stopNode(String name) {
         RunningNode node = Objects.requireNonNull(nodes.remove(name), name);
         node.stop().countDown();
         assertThat(node.end()).succeedsWithin(TestCluster.TIMEOUT);
