@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ldfi.cli.ExitCode;
+import org.ldfi.cluster.config.MarkerFile;
 import org.ldfi.cluster.launch.ClusterReport;
 import org.ldfi.files.SyncedFiles;
 
@@ -80,6 +81,16 @@ class LocalNodesIT {
         cluster.runClusterCommand("set-min-workers", 3).assertExitCode(ExitCode.OK);
         cluster.startAll("--workers", 0);
         assertThat(cluster.getReport().minWorkers()).isEqualTo(3);
+    }
+
+    @Test
+    void setMinWorkersReplacesTheDefaultThatAnInterruptedUpHasLeftPending() throws IOException {
+        MarkerFile.DEFAULT_MIN_WORKERS_PENDING.create(cluster.getDirectory());
+        cluster.startNode("coordinator", NAME);
+        cluster.runClusterCommand("set-min-workers", 1).assertExitCode(ExitCode.OK);
+
+        assertThat(MarkerFile.DEFAULT_MIN_WORKERS_PENDING.exists(cluster.getDirectory()))
+                .isFalse();
     }
 
     @Test

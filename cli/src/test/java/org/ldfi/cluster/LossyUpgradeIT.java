@@ -21,8 +21,9 @@ import org.ldfi.cli.ExitCode;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.proto.VoterSet;
 import org.ldfi.cluster.store.LogStore;
+import tools.jackson.databind.json.JsonMapper;
 
-/** Starts the killed coordinators of the releases without end records. */
+/** Starts the killed coordinators of earlier releases, whose last results only a snapshot would hold. */
 class LossyUpgradeIT {
     @TempDir
     Path directory;
@@ -33,6 +34,9 @@ class LossyUpgradeIT {
         TestCluster cluster = installKilledCoordinator(formatVersion);
         Path dataDirectory = cluster.getDirectory().getDataDirectory("coordinator-0");
         Map<Path, ByteString> expected = readTree(dataDirectory);
+        // An interrupted 'cluster up --allow-lossy-upgrade' of release 0.6.0 leaves this file.
+        Files.createFile(Files.createDirectories(cluster.getDirectory().getRunDirectory())
+                .resolve("lossy-upgrade-allowed"));
         try {
             cluster.runClusterCommand("up").assertRefused("campaigns [1, 2, 3, 4, 5]");
             runLdfi("coordinator", "--dir", cluster.getRoot(), "--name", "coordinator-0")
@@ -41,6 +45,36 @@ class LossyUpgradeIT {
             assertThat(readTree(dataDirectory)).isEqualTo(expected);
         } finally {
             cluster.runClusterCommand("down");
+        }
+    }
+
+    /** See scripts/write-unanswered-coordinator-fixture. The stop is the remedy that the refusal names. */
+    @ParameterizedTest
+    @ValueSource(strings = {"killed", "stopped"})
+    void aFindingWithoutAnAnswerIsKeptOrItsLogIsRefused(String shutdown) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"));
+                FileSystem fixture = FileSystems.newFileSystem(
+                        Path.of("cli/src/test/resources/org/ldfi/cluster/coordinator-unanswered-v6.zip"))) {
+            StoredCoordinatorIT.installFixture(cluster, fixture, shutdown);
+            if (shutdown.equals("killed")) {
+                Path dataDirectory = cluster.getDirectory().getDataDirectory("coordinator-0");
+                Map<Path, ByteString> expected = readTree(dataDirectory);
+                cluster.runClusterCommand("up").assertRefused("campaigns [1]");
+                assertThat(readTree(dataDirectory)).isEqualTo(expected);
+                return;
+            }
+            cluster.startNode("coordinator", "coordinator-0");
+            cluster.awaitLeader();
+
+            runLdfi("cancel", 1, "--cluster", cluster.getRoot()).assertExitCode(ExitCode.OK);
+
+            String status = runLdfi("status", 1, "--cluster", cluster.getRoot(), "--json")
+                    .out();
+            assertThat(JsonMapper.shared().readTree(status).get("findings"))
+                    .containsExactlyInAnyOrderElementsOf(JsonMapper.shared()
+                            .readTree(Files.readString(fixture.getPath("status-1.json")))
+                            .get("findings"))
+                    .anyMatch(finding -> finding.get("kind").asString().equals("missing-evidence"));
         }
     }
 

@@ -7,7 +7,6 @@ import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
-import org.ldfi.cluster.config.MarkerFile;
 import org.ldfi.cluster.launch.JvmSizing;
 import org.ldfi.cluster.node.CoordinatorNode;
 import org.ldfi.cluster.node.HeapFailureHandler;
@@ -40,9 +39,7 @@ public final class CoordinatorCommand extends NodeCommand {
     @Override
     void runNode(ClusterDirectory directory, String nodeName, Path nodeDirectory, CountDownLatch stop)
             throws IOException, InterruptedException {
-        if (!MarkerFile.LOSSY_UPGRADE_ALLOWED.exists(directory)) {
-            upgrade.checkLog(directory, nodeName, nodeDirectory);
-        }
+        upgrade.checkLog(directory, nodeName, nodeDirectory);
         HeapFailureHandler.installHandler();
         new CoordinatorNode(directory, nodeName, nodeDirectory, bindHost).run(stop);
     }

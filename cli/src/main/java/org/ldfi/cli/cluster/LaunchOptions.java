@@ -35,6 +35,12 @@ final class LaunchOptions {
     @Option(names = "--worker-jvm-option", paramLabel = "OPTION", description = "Repeatable, such as -Xmx2g.")
     private List<String> workerJvmOptions = new ArrayList<>();
 
+    private final List<String> coordinatorArguments = new ArrayList<>();
+
+    void addCoordinatorArguments(List<String> arguments) {
+        coordinatorArguments.addAll(arguments);
+    }
+
     /** Throws an {@code InputException} if the nodes do not fit this machine. */
     static JvmSizing fitMachine(ClusterConfig config) {
         return JvmSizing.fitNodes(
@@ -51,7 +57,8 @@ final class LaunchOptions {
             throws IOException, InterruptedException {
         Launcher launcher = new Launcher(
                 directory,
-                new Launcher.Options(fitMachine(config), coordinatorJvmOptions, workerJvmOptions, hasHistory));
+                new Launcher.Options(
+                        fitMachine(config), coordinatorJvmOptions, workerJvmOptions, coordinatorArguments, hasHistory));
         err.println(
                 "Started " + launcher.startMissingNodes() + " nodes; their logs are in " + directory.getLogDirectory());
         try (RemoteCluster cluster = RemoteCluster.connect(directory, Role.COORDINATOR)) {

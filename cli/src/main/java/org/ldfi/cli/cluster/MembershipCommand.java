@@ -22,6 +22,7 @@ abstract class MembershipCommand extends DirectoryCommand {
             ClusterStatus status = new CampaignClient(cluster.getClient()).changeMembership(createRequest());
             if (createRequest().hasSetMinWorkers()) {
                 MarkerFile.MIN_WORKERS_PENDING.delete(directory);
+                MarkerFile.DEFAULT_MIN_WORKERS_PENDING.delete(directory);
             }
             getOut().printf(
                             "%d workers are live; min_workers is %d.%n",

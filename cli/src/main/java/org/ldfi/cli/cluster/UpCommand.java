@@ -37,14 +37,8 @@ final class UpCommand extends DirectoryCommand {
             upgrade.checkLog(
                     directory, node.name(), new DataDirectoryRecord(directory, node.name()).findDataDirectory());
         }
-        if (upgrade.isLossAllowed()) {
-            MarkerFile.LOSSY_UPGRADE_ALLOWED.create(directory);
-        }
-        try {
-            return restartCluster(directory);
-        } finally {
-            MarkerFile.LOSSY_UPGRADE_ALLOWED.delete(directory);
-        }
+        launch.addCoordinatorArguments(upgrade.listArguments());
+        return restartCluster(directory);
     }
 
     private int createCluster(ClusterDirectory directory) throws IOException, InterruptedException {

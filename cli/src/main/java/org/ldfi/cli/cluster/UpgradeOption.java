@@ -17,14 +17,16 @@ import picocli.CommandLine.Option;
 
 /** Refuses a log whose upgrade loses results, unless the operator allows that. */
 final class UpgradeOption {
+    private static final String OPTION_NAME = "--allow-lossy-upgrade";
+
     @Option(
-            names = "--allow-lossy-upgrade",
-            description =
-                    "Open the log of a release before 0.4.0 even if ended campaigns lose findings or failing sets.")
+            names = OPTION_NAME,
+            description = "Open the log of an earlier release even if campaigns lose findings or failing sets.")
     private boolean isLossAllowed;
 
-    boolean isLossAllowed() {
-        return isLossAllowed;
+    /** Returns the arguments that pass the operator's choice to a coordinator. */
+    List<String> listArguments() {
+        return isLossAllowed ? List.of(OPTION_NAME) : List.of();
     }
 
     void checkLog(ClusterDirectory directory, String name, Path dataDirectory) throws IOException {
@@ -33,8 +35,8 @@ final class UpgradeOption {
                 : TrialUpgrade.findAffectedCampaigns(dataDirectory);
         if (!campaignIds.isEmpty()) {
             throw new InputException(
-                    ("%1$s: an upgrade would lose findings or failing sets of the campaigns %2$s, which a"
-                                    + " release before 0.4.0 ended after its last snapshot. The directory is unchanged. With that"
+                    ("%1$s: an upgrade would lose findings or failing sets of the campaigns %2$s, because the"
+                                    + " earlier release wrote no snapshot of them. The directory is unchanged. With that"
                                     + " release, run 'ldfi cluster up --dir %3$s' and 'ldfi cluster down --dir %3$s', and then"
                                     + " upgrade. To accept the loss instead, add --allow-lossy-upgrade")
                             .formatted(dataDirectory, campaignIds, directory.root()));

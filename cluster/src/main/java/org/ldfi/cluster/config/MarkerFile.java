@@ -12,9 +12,7 @@ public enum MarkerFile {
     /** The {@code min_workers} of {@code cluster.json} has changed, and may not be in the log yet. */
     MIN_WORKERS_PENDING("min-workers-pending"),
     /** The same for a default value, which must not count the workers that the log names as retired. */
-    DEFAULT_MIN_WORKERS_PENDING("default-min-workers-pending"),
-    /** {@code cluster up --allow-lossy-upgrade} is starting the coordinators. */
-    LOSSY_UPGRADE_ALLOWED("lossy-upgrade-allowed");
+    DEFAULT_MIN_WORKERS_PENDING("default-min-workers-pending");
 
     private final String fileName;
 

@@ -35,7 +35,11 @@ public final class Launcher {
 
     /** The JVM options follow the computed ones, and so override them. */
     public record Options(
-            JvmSizing sizing, List<String> coordinatorJvmOptions, List<String> workerJvmOptions, boolean hasHistory) {}
+            JvmSizing sizing,
+            List<String> coordinatorJvmOptions,
+            List<String> workerJvmOptions,
+            List<String> coordinatorArguments,
+            boolean hasHistory) {}
 
     public Launcher(ClusterDirectory directory, Options options) {
         this.directory = directory;
@@ -58,6 +62,7 @@ public final class Launcher {
                 List<String> command = new ArrayList<>();
                 addJava(command, options.sizing().listCoordinatorOptions(), options.coordinatorJvmOptions());
                 command.addAll(List.of("coordinator", "--dir", directory.root().toString(), "--name", name));
+                command.addAll(options.coordinatorArguments());
                 startedPids.putAll(ProcessGroup.start(directory, Map.of(name, command)));
             }
         }

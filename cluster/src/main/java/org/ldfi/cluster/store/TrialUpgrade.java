@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -19,27 +21,35 @@ import org.ldfi.cluster.proto.LogPosition;
 import org.ldfi.files.SyncedFiles;
 import org.ldfi.solver.SolverCodec;
 
-/** Replays the log of a release before 0.4.0 in a temporary directory. It only reads the data directory. */
+/** Replays the log of an earlier release in a temporary directory. It only reads the data directory. */
 public final class TrialUpgrade {
     private TrialUpgrade() {}
 
-    /** Returns the ids of the ended campaigns that would lose findings or failing sets if this release opened the log. */
+    /** Returns the ids of the campaigns that would lose results if this release opened the log. */
     public static List<Long> findAffectedCampaigns(Path dataDirectory) throws IOException {
         RaftFiles files;
         LogScanner scanner;
         AtomicBoolean isLastEntryOld = new AtomicBoolean();
+        AtomicBoolean hasUnnamedAttempt = new AtomicBoolean();
         try {
             files = LogStore.locateRaftFiles(dataDirectory);
             scanner = new LogScanner(files, EarlyVerification.NONE);
-            readEntries(scanner, (stored, entry) -> isLastEntryOld.set(!LossyUpgrades.hasEndRecords(entry)));
+            readEntries(scanner, (stored, entry) -> {
+                isLastEntryOld.set(!LossyUpgrades.hasEndRecords(entry));
+                hasUnnamedAttempt.compareAndSet(false, LossyUpgrades.mayHoldUnnamedAttempt(entry));
+            });
         } catch (NoSuchFileException | DamagedLogException e) {
             // A missing or damaged log is never applied: the coordinator copies the log of a peer.
             return List.of();
         }
-        return isLastEntryOld.get() ? replayLog(files.getSnapshots(), scanner) : List.of();
+        return isLastEntryOld.get() || hasUnnamedAttempt.get()
+                ? replayLog(files.getSnapshots(), scanner, isLastEntryOld.get(), hasUnnamedAttempt.get())
+                : List.of();
     }
 
-    private static List<Long> replayLog(SnapshotFiles snapshots, LogScanner scanner) throws IOException {
+    private static List<Long> replayLog(
+            SnapshotFiles snapshots, LogScanner scanner, boolean lacksEndRecords, boolean hasUnnamedAttempt)
+            throws IOException {
         Path archiveDirectory = Files.createTempDirectory("ldfi-upgrade");
         try {
             CampaignStateMachine state =
@@ -53,9 +63,15 @@ public final class TrialUpgrade {
             }
             List<Long> previouslyAffectedIds = LossyUpgrades.findAffectedCampaigns(state);
             readEntries(scanner, (stored, entry) -> state.applyEntry(stored.getIndex(), stored.getTerm(), entry));
-            return LossyUpgrades.findAffectedCampaigns(state).stream()
-                    .filter(id -> !previouslyAffectedIds.contains(id))
-                    .toList();
+            Set<Long> campaignIds = new TreeSet<>();
+            if (lacksEndRecords) {
+                campaignIds.addAll(LossyUpgrades.findAffectedCampaigns(state));
+                previouslyAffectedIds.forEach(campaignIds::remove);
+            }
+            if (hasUnnamedAttempt) {
+                campaignIds.addAll(LossyUpgrades.findCampaignsWithUnnamedResults(state));
+            }
+            return List.copyOf(campaignIds);
         } finally {
             SyncedFiles.deleteTree(archiveDirectory);
         }
