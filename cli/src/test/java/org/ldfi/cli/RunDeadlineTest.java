@@ -5,19 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.RandomAccessFile;
 import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.channels.Pipe;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.lang3.function.Failable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.campaign.UnavailableException;
+import org.ldfi.meshfile.MeshFile;
 
 class RunDeadlineTest {
     private long elapsedMs;
@@ -72,6 +76,25 @@ class RunDeadlineTest {
                     }))
                     .hasMessageContaining("before the input files");
         }
+    }
+
+    /** A named pipe without a writer blocks its reader in the call that opens it. */
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aBlockedOpenEndsWithinAShortDuration(@TempDir Path directory) throws IOException, InterruptedException {
+        Path pipe = directory.resolve("mesh.yaml");
+        new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
+        AtomicLong clockMs = new AtomicLong();
+        RunDeadline deadline = new RunDeadline(5_000, clockMs::get);
+
+        assertThatThrownBy(() -> deadline.readInput(() -> {
+                    clockMs.set(5_000 - BlockingCall.DETECTION_TIME_MS);
+                    return MeshFile.readText(pipe);
+                }))
+                .hasMessageContaining("before the input files");
+
+        // A writer releases the abandoned thread.
+        new RandomAccessFile(pipe.toFile(), "rw").close();
     }
 
     @Test

@@ -180,14 +180,17 @@ class BrokenMachineTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"new, 20000", "'', 320000"})
-    void aWorkerThatHangsDelaysTheVerdictUntilATimeoutAndIsNamed(String chosenVersion, long timeoutMs) {
-        deployVersions("", null);
+    @CsvSource({"true, new, 20000", "true, '', 320000", "false, '', 320000"})
+    void aWorkerThatHangsDelaysTheVerdictUntilATimeoutAndIsNamed(
+            boolean reportsVersion, String chosenVersion, long timeoutMs) {
+        if (reportsVersion) {
+            deployVersions("", null);
+        }
         definition.getTargetBuilder().setVersion(chosenVersion);
         cluster.workers.get(3).taskTimeMs = () -> 10_000_000;
         long id = cluster.submit(definition);
 
-        cluster.awaitEnd(id, timeoutMs);
+        assertThat(cluster.awaitEnd(id, timeoutMs).getStopReason()).isEqualTo(StopReason.STOP_REASON_COMPLETE);
 
         assertThat(cluster.getStatus(id).getNoticesList())
                 .singleElement()
