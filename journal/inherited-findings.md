@@ -26,10 +26,10 @@ Reconstruction alone was not enough:
 - A discovery that restarts the search withdraws findings and reuses task ids. Another version now follows those restarts.
 - A target that exits gives failed attempts and no result. They named only a task id, so since format 7 they name their experiment.
 
-## What remains
+## Failed attempts before format 7
 
 The failed attempts in a log of format 6 or earlier cannot be attributed. A snapshot holds their result, so this affects only an embedded log, and the entries
-after the last snapshot of a killed cluster. A notice says so. The test is marked as an expected failure.
+after the last snapshot of a killed cluster.
 
 **Tried: take the experiment of a task id from the new search.** Such an attempt holds only that id, the worker and the target's message. One target command, which exits under three pairs of faults, ran under 0.6.0 and under 0.7.0 with two workers.
 Both ran the same 115 experiments, but under other ids:
@@ -41,3 +41,15 @@ Both ran the same 115 experiments, but under other ids:
 
 So the first would have published three wrong sets, and the second matched only in this small case; the confirmations had other ids in both. The test would pass all the same, because its old log comes from the current search. A guess is
 safe only once it has run, which is what the new search does. No sound fix exists without the old search's code.
+
+Two further ways were considered, and the second was built.
+
+| option | result |
+| --- | --- |
+| Eliminate: of the candidates of a complete size, those without a result are the unanswered ones. | Not built. It holds only for the whole-run search and only for complete sizes. Within a size, a set that has not run yet looks the same. |
+| Let the old search resolve the ids. | Chosen. The operator has that release, and its snapshot holds the results. `TrialUpgrade` replays the entries after the snapshot if one has such an attempt, and the coordinator refuses the log if a task has three. The test upgrades after every entry, and the check fires exactly when an experiment or a finding would be lost. |
+
+An embedded log is never changed: `report` reads a copy, and a resume of a target command moves the log to `earlier-1`. But the result that `report` writes lacks the finding, with a notice, and so does a cluster
+after `--allow-lossy-upgrade`. The test of those stays an expected failure.
+
+One more case is open by reading. If an experiment first ran two versions ago, and the version in between changed its reason and confirmed it, its repeats match no counted run.

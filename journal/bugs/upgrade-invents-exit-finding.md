@@ -6,7 +6,7 @@ Found by an independent model tester of the fix that keeps findings through an u
 
 **Cause.** A history has no experiment for a repeated run, so `ReconstructedResult` matched repeats by reason and digest. All exits with one code share those, and each has a cause of its own.
 
-**Fix.** Each repeat confirms one finding, the smallest first. A run without an answer confirms none if a subset of its faults has failed. That can still pick another exit than the one that was
-confirmed, but each has failed in three fresh processes.
+**Fix.** Each repeat confirms one finding, the smallest first. A run without an answer confirms none if a subset of its faults has failed. That could pick another exit than the confirmed one, and so
+[lost a finding](upgrade-swaps-exit-finding.md).
 
 **Test.** `UpgradedFindingsTest.aPackThatExitsBecomesNoFinding`.

@@ -37,6 +37,8 @@ spec:
     metadata:
       labels: {app: ldfi-coordinator}
     spec:
+      # A stopping coordinator writes a snapshot, which an upgrade needs.
+      terminationGracePeriodSeconds: 600
       securityContext: {runAsUser: 10001, fsGroup: 10001}
       affinity:
         podAntiAffinity:

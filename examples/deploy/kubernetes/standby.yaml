@@ -13,6 +13,7 @@ spec:
     metadata:
       labels: {app: ldfi-coordinator, role: standby}
     spec:
+      terminationGracePeriodSeconds: 600
       securityContext: {runAsUser: 10001, fsGroup: 10001}
       affinity:
         podAntiAffinity:

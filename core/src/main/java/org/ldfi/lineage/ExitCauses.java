@@ -27,6 +27,11 @@ public final class ExitCauses {
                 || cause.subject().equals(Results.PROCESS_EXITED);
     }
 
+    /** Returns whether the target repeatedly gave no answer, for a {@code judgement} as its worker reported it. */
+    public static boolean isUnanswered(Judgement judgement) {
+        return NO_ANSWER.equals(judgement.cause());
+    }
+
     static Cause refineByFaults(Cause cause, FaultSet faults) {
         return cause.refineEndpoint(faults.faults().stream()
                 .map(ExitCauses::getName)

@@ -25,6 +25,7 @@ final class Conclusions {
     /** Confirmed findings whose sets were withdrawn. Their representatives do fail, but may not be minimal. */
     private final Map<String, Finding> withdrawnFindings = new TreeMap<>();
 
+    private final SelectionBudget selectionBudget = new SelectionBudget();
     private final FailingSetLog log = new FailingSetLog();
     private final Object2IntMap<Request> firstIndexesByRequest = new Object2IntOpenHashMap<>();
     private final BitSet loggedRows = new BitSet();
@@ -60,7 +61,14 @@ final class Conclusions {
 
     private FindingTable createTable() {
         return new FindingTable(
-                options, experiments, new ReportedSets(options, experiments, firstIndexesByRequest::getInt, log));
+                options,
+                experiments,
+                new ReportedSets(options, experiments, firstIndexesByRequest::getInt, log),
+                selectionBudget);
+    }
+
+    SelectionBudget getSelectionBudget() {
+        return selectionBudget;
     }
 
     FailingSetLog getLog() {

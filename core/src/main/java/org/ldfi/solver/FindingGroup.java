@@ -78,7 +78,7 @@ final class FindingGroup {
         return uncheckedSamples.size();
     }
 
-    private int countFurtherSamples() {
+    int countFurtherSamples() {
         return Math.max(0, samples.size() - 1);
     }
 

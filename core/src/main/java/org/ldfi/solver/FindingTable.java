@@ -55,6 +55,7 @@ final class FindingTable {
     private final SearchOptions options;
     private final ExperimentTable experiments;
     private final ReportedSets sets;
+    private final SelectionBudget budget;
 
     /** With {@code --confirm all}: the derived sets that are not selected yet, those of the smallest size first. */
     private final List<UnselectedSets> unselectedSets = new ArrayList<>();
@@ -78,7 +79,11 @@ final class FindingTable {
 
     private int pendingRound;
 
-    FindingTable(SearchOptions options, ExperimentTable experiments, ReportedSets sets) {
+    /** The further samples of the summary that {@link #readSets} has last extended, until that is reported. */
+    private long unreportedSampleCount;
+
+    FindingTable(SearchOptions options, ExperimentTable experiments, ReportedSets sets, SelectionBudget budget) {
+        this.budget = budget;
         this.options = options;
         this.experiments = experiments;
         this.sets = sets;
@@ -96,11 +101,24 @@ final class FindingTable {
 
     /** Adds the compressed diagram {@code bytes} to {@code summary}. It does not report its sets yet. */
     void readSets(ByteString bytes, SetSummary summary) {
-        sets.readDerivedSets(bytes, summary, getDerivedSampleCount());
+        sets.readDerivedSets(bytes, summary, getDerivedSampleCount(), budget);
+        unreportedSampleCount = summary.countFurtherSamples();
+    }
+
+    /** Returns the number of selected sets that still need a result, or 0 if each finding has only one. */
+    long countHeldSamples() {
+        return options.confirmCount() <= 1 ? 0 : unreportedSampleCount + countUncheckedSamples();
+    }
+
+    private long countUncheckedSamples() {
+        return groupsById.values().stream()
+                .mapToLong(FindingGroup::countUncheckedSamples)
+                .sum();
     }
 
     /** Adds the sets that {@link #readSets} has put into {@code summary}. */
     void addSets(SetSummary summary, int round) {
+        unreportedSampleCount = 0;
         addPendingSets();
         selectDerivedSets(summary, sets.addDerivedSets(summary), round);
     }
@@ -120,7 +138,7 @@ final class FindingTable {
 
     private void selectListedSets(FailingSetDiagram listed, int round) {
         SetSummary summary = new SetSummary();
-        summary.addSets(listed, options, Math.max(1, options.confirmCount()));
+        summary.addSets(listed, options, Math.max(1, options.confirmCount()), new SelectionBudget());
         selectSamples(summary, round);
     }
 
@@ -146,11 +164,7 @@ final class FindingTable {
     /** Selects the next {@link #unselectedSets} if the window has room, and returns whether it had. */
     private boolean selectFurtherSets() {
         int windowSize = Math.max(MIN_WINDOW_SIZE, WINDOW_SIZE_PER_WORKER * options.workerCount());
-        if (unselectedSets.isEmpty()
-                || groupsById.values().stream()
-                                .mapToLong(FindingGroup::countUncheckedSamples)
-                                .sum()
-                        >= windowSize) {
+        if (unselectedSets.isEmpty() || countUncheckedSamples() >= windowSize) {
             return false;
         }
         UnselectedSets next = unselectedSets.remove(0);
@@ -170,6 +184,7 @@ final class FindingTable {
 
     /** Lets the representatives that {@code likely} would give be confirmed in advance. */
     void addLikelySets(SetSummary likely, int round) {
+        unreportedSampleCount = 0;
         likely.groupsById.forEach((id, group) -> {
             Sample first = group.getSamples().iterator().next();
             likelySamplesById.merge(
@@ -277,7 +292,7 @@ final class FindingTable {
         addPendingSets();
         sets.applyCorrections(isFlaky, requestClasses);
 
-        FindingTable table = new FindingTable(options, experiments, sets);
+        FindingTable table = new FindingTable(options, experiments, sets, budget);
         table.selectListedSets(sets.getListedSets(), round);
         table.selectDerivedSets(sets.summarizeDerivedSets(getDerivedSampleCount()), sets.getDerivedDiagrams(), round);
         return table;

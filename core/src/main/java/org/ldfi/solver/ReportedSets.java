@@ -102,9 +102,9 @@ final class ReportedSets {
     }
 
     /** Adds the compressed diagram {@code bytes} to {@code summary}, with up to {@code sampleCount} sets of each finding. */
-    void readDerivedSets(ByteString bytes, SetSummary summary, int sampleCount) {
+    void readDerivedSets(ByteString bytes, SetSummary summary, int sampleCount, SelectionBudget budget) {
         FailingSetDiagram sets = decodeDerivedSets(bytes);
-        int minSize = summary.addSets(sets, options, sampleCount);
+        int minSize = summary.addSets(sets, options, sampleCount, budget);
         summary.diagrams.add(new DerivedDiagram(bytes, sets.getNodeCount(), minSize));
 
         updateUnexplainedRuns();
@@ -131,7 +131,9 @@ final class ReportedSets {
         unexplainedRunsByRow.clear();
         scannedRowCount = 0;
         SetSummary summary = new SetSummary();
-        derivedDiagrams.forEach(diagram -> readDerivedSets(diagram.bytes(), summary, sampleCount));
+        // The selection replaces one of the same size.
+        SelectionBudget unlimited = new SelectionBudget();
+        derivedDiagrams.forEach(diagram -> readDerivedSets(diagram.bytes(), summary, sampleCount, unlimited));
         explainedRows.or(summary.explainedRows);
         return summary;
     }

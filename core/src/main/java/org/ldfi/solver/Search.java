@@ -139,8 +139,14 @@ public final class Search {
 
     /** Counts a result of another {@link SearchVersion}. The strategy does not learn of it. */
     public Effect inheritResult(CountedExperiment counted) {
+        return inheritResult(counted, 0);
+    }
+
+    /** As above. The first {@code earlierCount} experiments are of a still earlier version, so only their outcomes must repeat. */
+    public Effect inheritResult(CountedExperiment counted, int earlierCount) {
         int row = experiments.internExperiment(counted.experiment(), counted.purpose(), counted.round());
-        boolean isConsistent = determinismCheck.checkResult(row, counted.judgement(), true);
+        boolean isConsistent = determinismCheck.checkResult(
+                row, counted.judgement(), experiments.getCountedIndex(row) >= earlierCount);
         boolean isNew = !experiments.isCounted(row);
         notes.addResult(counted.experiment(), counted.purpose(), counted.judgement());
         if (isNew) {
@@ -163,6 +169,21 @@ public final class Search {
     /** Sets what {@link StrategyContext#getWorkerShare} returns. Like the budget, it is an input of the fold. */
     public void setWorkerShare(int workerCount) {
         host.setWorkerShare(workerCount);
+    }
+
+    /**
+     * Makes {@link #applyResult} throw {@link org.ldfi.model.LimitExceededException} once its further calls have selected sets
+     * of more than {@code byteCount} bytes. It is no input of the fold, because a search that has thrown must be discarded.
+     */
+    public void limitHeapGrowth(long byteCount) {
+        conclusions.getSelectionBudget().setFreeBytes(byteCount);
+    }
+
+    /** Returns the heap of the requested runs and the selected sets. The rest grows with the requests and the results. */
+    public long estimatePendingBytes() {
+        // The run of a selected set is part of that set's size.
+        return SelectionBudget.SET_BYTES
+                * Math.max(conclusions.getTable().countHeldSamples(), tasks.countRequestedRuns());
     }
 
     /** Tells the strategy that the task {@code taskId} is late, if it is an open experiment. It is an input of the fold. */

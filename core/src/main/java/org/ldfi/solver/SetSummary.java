@@ -28,8 +28,15 @@ public final class SetSummary {
         return diagrams.stream().map(DerivedDiagram::bytes).toList();
     }
 
+    /** Returns the number of selected sets beyond the first of each finding. */
+    long countFurtherSamples() {
+        return groupsById.values().stream()
+                .mapToLong(FindingGroup::countFurtherSamples)
+                .sum();
+    }
+
     /** Adds up to {@code sampleCount} sets of each finding of {@code sets}, and returns the size of the smallest set. */
-    int addSets(FailingSetDiagram sets, SearchOptions options, int sampleCount) {
+    int addSets(FailingSetDiagram sets, SearchOptions options, int sampleCount, SelectionBudget budget) {
         FindingGroup.SampleCounter counter = new FindingGroup.SampleCounter(groupsById.values());
         // The labels of a diagram share their bit sets. Findings with the same ones share the union.
         IdentityHashMap<BitSet, Integer> indexesByRequests = new IdentityHashMap<>();
@@ -39,7 +46,9 @@ public final class SetSummary {
 
         sets.visitSmallestSets(sampleCount, set -> {
             FindingGroup group = groupsById.computeIfAbsent(set.findingId(), id -> new FindingGroup(id, sampleCount));
+            int previousCount = group.countFurtherSamples();
             counter.offerSample(group, createSample(set, options, 0));
+            budget.chargeSamples(group.countFurtherSamples() - previousCount);
             int index = indexesByRequests.computeIfAbsent(set.requests(), requests -> {
                 requestSets.add(requests);
                 return requestSets.size() - 1;

@@ -105,7 +105,10 @@ public final class Backups {
                                 || replacedLogs.stream().anyMatch(log -> isRelated(origin.getEpoch(), log.epoch()));
                         return isOwnBackup
                                 ? epoch
-                                : epoch.toBuilder().setRestoreId(epoch.getId()).build();
+                                : epoch.toBuilder()
+                                        .setRestoreId(epoch.getId())
+                                        .setMayBeOwnBackup(origin.getClusterId().isEmpty())
+                                        .build();
                     },
                     voters.set(),
                     true);

@@ -47,7 +47,9 @@ record ActiveCoordinator(
                 CoordinatorOptions.DEFAULT.withMinWorkers(
                         member.config().minWorkers(),
                         member.config().elastic(),
-                        admission.epoch().getRestoreId()));
+                        new CoordinatorOptions.Restore(
+                                admission.epoch().getRestoreId(),
+                                admission.epoch().getMayBeOwnBackup())));
         Replica replica = new Replica(member, identity, admission, log, coordinator, leadershipListener);
         return new ActiveCoordinator(admission, replica, archive, coordinator, eventLoop, chunkLoop);
     }

@@ -240,6 +240,7 @@ public final class Rejoin {
                 .setStart(lastEntry)
                 .setStartTerm(term)
                 .setRestoreId(stored.getRestoreId())
+                .setMayBeOwnBackup(stored.getMayBeOwnBackup())
                 .build();
     }
 

@@ -79,9 +79,10 @@ final class Leader {
     Leader(Term term, Executor validationExecutor) {
         this.validationExecutor = validationExecutor;
         this.term = term;
-        this.proposer = new Proposer(term);
+        RunningSizes sizes = new RunningSizes(term);
+        this.proposer = new Proposer(term, sizes);
         this.scheduler = new Scheduler(term, proposer);
-        this.sizeLimit = new SizeLimit(term, proposer);
+        this.sizeLimit = new SizeLimit(term, proposer, sizes);
         this.endRecorder = new EndRecorder(term, proposer, this::finishDeferredReads);
         term.execute(this::proposeStart);
     }
@@ -248,7 +249,8 @@ final class Leader {
     private void proposeStart() {
         LeaderStart.Builder start = LeaderStart.newBuilder()
                 .setInitialMinWorkers(Math.max(1, term.options.minWorkers()))
-                .setRestoreId(term.options.restoreId())
+                .setRestoreId(term.options.restore().id())
+                .setMayBeOwnBackup(term.options.restore().mayBeOwnBackup())
                 .setRetention(term.options.retention());
         term.executeAfter(proposer.proposeCommand(Command.newBuilder().setLeaderStart(start)), failure -> {
             if (failure == null) {

@@ -31,6 +31,7 @@ final class Proposer {
     private static final long MAX_BACKLOG_BYTES = 128 << 20;
 
     private final Term term;
+    private final RunningSizes sizes;
     private final Queue<Proposal> queue = new ArrayDeque<>();
     private final TreeMap<Long, List<Proposal>> inFlightBySequence = new TreeMap<>();
     private long lastSequence;
@@ -40,7 +41,8 @@ final class Proposer {
 
     private record Proposal(Command command, long timeMs, CompletableFuture<Message> outcome) {}
 
-    Proposer(Term term) {
+    Proposer(Term term, RunningSizes sizes) {
+        this.sizes = sizes;
         this.term = term;
     }
 
@@ -130,7 +132,7 @@ final class Proposer {
                 .setOldestPendingSequence(inFlightBySequence.firstKey())
                 .setTimeMs(term.getTimeMs())
                 .build();
-        LogEntry.Builder entry = header.toBuilder();
+        LogEntry.Builder entry = header.toBuilder().setFreeHeapBytes(sizes.computeFreeHeapBytes());
         batch.forEach(proposal -> entry.addCommands(proposal.command()));
         CompletableFuture<?>[] appends = splitEntry(header, entry.build().toByteString()).stream()
                 .map(term.log::appendEntry)

@@ -1,12 +1,12 @@
 package org.ldfi.campaign.scheduler;
 
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.ldfi.campaign.Futures;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.Command;
@@ -18,22 +18,34 @@ import org.ldfi.model.CapacityException;
 import org.ldfi.model.InputException;
 
 /**
- * Keeps the running campaigns within what the coordinators can hold. It refuses a submission that does not fit, and ends
- * the largest campaign when their results outgrow the limit. A campaign's size is the {@link HeapEstimate} of its
- * definition plus its stored bytes, with which both the heap of its search and its files grow.
+ * Keeps the {@link RunningSizes} within what the coordinators can hold. It refuses a submission that does not fit, and ends the
+ * largest campaign when they outgrow a limit.
  */
 final class SizeLimit {
+    /** A submission leaves this part of the heap's limit free for the runs that its search is about to request. */
+    private static final int HEADROOM_DIVISOR = 8;
+
     private final Term term;
     private final Proposer proposer;
+    private final RunningSizes sizes;
+    private final List<Limit> limits;
     /** The size of each admitted submission that is not applied yet, by submission key. */
     private final Map<String, Long> reservedBytesByKey = new HashMap<>();
 
-    private final Map<Campaign, Long> definitionBytesByCampaign = new WeakHashMap<>();
     private boolean isStopping;
 
-    SizeLimit(Term term, Proposer proposer) {
+    /** @param admissionBytes the lower limit that a submission must fit */
+    private record Limit(ToLongFunction<Campaign> estimator, long maxBytes, long admissionBytes, String heapShare) {}
+
+    SizeLimit(Term term, Proposer proposer, RunningSizes sizes) {
         this.term = term;
         this.proposer = proposer;
+        this.sizes = sizes;
+        long runningBytes = term.options.maxRunningBytes();
+        long heapBytes = term.options.maxHeapBytes();
+        this.limits = List.of(
+                new Limit(sizes::estimateRunningBytes, runningBytes, runningBytes, "a quarter"),
+                new Limit(sizes::estimateHeapBytes, heapBytes, heapBytes - heapBytes / HEADROOM_DIVISOR, "half"));
     }
 
     /**
@@ -52,60 +64,58 @@ final class SizeLimit {
                         .findCampaign(definition)
                         .map(Campaign::getStoredBytes)
                         .orElse((long) definition.getSerializedSize());
-        long usedBytes = sumRunningBytes()
-                + reservedBytesByKey.values().stream()
-                        .mapToLong(Long::longValue)
-                        .sum()
-                - reservedBytesByKey.getOrDefault(key, 0L);
-        long maxBytes = term.options.maxRunningBytes();
-        if (usedBytes + requiredBytes > maxBytes) {
-            String message =
-                    ("the campaign needs %d KiB of memory, and the running campaigns hold %d KiB; the limit is %d KiB,"
-                                    + " a quarter of the coordinator's heap; %s, or raise that heap")
-                            .formatted(
-                                    requiredBytes >> 10,
-                                    usedBytes >> 10,
-                                    maxBytes >> 10,
-                                    requiredBytes > maxBytes
-                                            ? "use fewer requests or seeds"
-                                            : "wait for a campaign to end, cancel one");
-            throw requiredBytes > maxBytes ? new InputException(message) : new CapacityException(message);
-        }
+        long reservedBytes =
+                reservedBytesByKey.values().stream().mapToLong(Long::longValue).sum()
+                        - reservedBytesByKey.getOrDefault(key, 0L);
+        limits.forEach(
+                limit -> checkAdmission(limit, requiredBytes, sizes.sumBytes(limit.estimator()) + reservedBytes));
         CompletableFuture<T> reply = submitter.get();
         reservedBytesByKey.merge(key, requiredBytes, Math::max);
         Futures.observeOutcome(reply, (value, failure) -> reservedBytesByKey.remove(key));
         return reply;
     }
 
-    void checkCampaigns() {
-        Collection<Campaign> campaigns = term.state.getRunningCampaigns();
-        long totalBytes = sumRunningBytes();
-        if (isStopping || totalBytes <= term.options.maxRunningBytes()) {
+    private static void checkAdmission(Limit limit, long requiredBytes, long usedBytes) {
+        if (usedBytes + requiredBytes <= limit.admissionBytes()) {
             return;
         }
-        Campaign largest = campaigns.stream()
-                .max(Comparator.comparingLong(this::estimateBytes))
+        boolean isTooLarge = requiredBytes > limit.admissionBytes();
+        String message =
+                ("the campaign needs %d KiB of memory, and the running campaigns hold %d KiB; the limit is %d KiB,"
+                                + " %s%s of the coordinator's heap; %s, or raise that heap")
+                        .formatted(
+                                requiredBytes >> 10,
+                                usedBytes >> 10,
+                                limit.admissionBytes() >> 10,
+                                limit.admissionBytes() < limit.maxBytes() ? "nearly " : "",
+                                limit.heapShare(),
+                                isTooLarge ? "use fewer requests or seeds" : "wait for a campaign to end, cancel one");
+        throw isTooLarge ? new InputException(message) : new CapacityException(message);
+    }
+
+    void checkCampaigns() {
+        limits.forEach(this::checkLimit);
+    }
+
+    private void checkLimit(Limit limit) {
+        long totalBytes = sizes.sumBytes(limit.estimator());
+        if (isStopping || totalBytes <= limit.maxBytes()) {
+            return;
+        }
+        Campaign largest = term.state.getRunningCampaigns().stream()
+                .max(Comparator.comparingLong(limit.estimator()))
                 .orElseThrow();
         StopProposal.Builder stop = StopProposal.newBuilder()
                 .setCampaignId(largest.getId())
                 .setReason(StopReason.STOP_REASON_LIMIT_EXCEEDED)
-                .setMessage(("the running campaigns hold %d KiB, and this one %d KiB; the limit is %d KiB, a quarter of"
+                .setMessage(("the running campaigns hold %d KiB, and this one %d KiB; the limit is %d KiB, %s of"
                                 + " the coordinator's heap; raise that heap and resume, or narrow the campaign")
                         .formatted(
-                                totalBytes >> 10, estimateBytes(largest) >> 10, term.options.maxRunningBytes() >> 10));
+                                totalBytes >> 10,
+                                limit.estimator().applyAsLong(largest) >> 10,
+                                limit.maxBytes() >> 10,
+                                limit.heapShare()));
         isStopping = true;
         term.executeAfter(proposer.proposeNow(Command.newBuilder().setStop(stop)), failure -> isStopping = false);
-    }
-
-    private long sumRunningBytes() {
-        return term.state.getRunningCampaigns().stream()
-                .mapToLong(this::estimateBytes)
-                .sum();
-    }
-
-    private long estimateBytes(Campaign campaign) {
-        return campaign.getStoredBytes()
-                + definitionBytesByCampaign.computeIfAbsent(
-                        campaign, absent -> HeapEstimate.estimateBytes(absent.getDefinition()));
     }
 }

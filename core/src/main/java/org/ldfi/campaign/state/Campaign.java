@@ -290,7 +290,7 @@ public final class Campaign {
         if (getEndRecords().hasLoggedLoss()) {
             return Disposition.DISPOSITION_DISCARDED;
         }
-        if ((step.hasCurrentSearch() || (running != null && step.hasEndRecords()))
+        if ((step.hasCurrentSearch() || step.isSearchLost() || (running != null && step.hasEndRecords()))
                 && report.getDiscoveriesCount() > 0
                 && membership.getState(worker.getWorkerId()) != WorkerState.WORKER_STATE_RETIRED) {
             if (running != null) {

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.ExportReply;
@@ -86,10 +88,16 @@ final class CampaignData {
     }
 
     void addResult(TaskResultMessage result, boolean isCompressed) {
+        addResult(result, isCompressed, 0);
+    }
+
+    /** @param experimentKey the result of {@link TaskReports#computeUnansweredKey} */
+    void addResult(TaskResultMessage result, boolean isCompressed, long experimentKey) {
         history.addItem(
                 HistoryItem.newBuilder()
                         .setResult(result)
                         .setIsCompressed(isCompressed)
+                        .setExperimentKey(experimentKey)
                         .build()
                         .toByteString(),
                 result.getTaskId());
@@ -176,6 +184,13 @@ final class CampaignData {
     Stream<Judgement> streamJudgements() {
         return streamRuns()
                 .map(result -> SolverCodec.decodeJudgement(result.getRan().getJudgement()));
+    }
+
+    /** Counts the results without an answer in the history by their experiment's key, which is 0 before format 7. */
+    Map<Long, Long> countUnansweredRuns() {
+        return streamHistory()
+                .filter(item -> TaskReports.isUnanswered(item.getResult()))
+                .collect(Collectors.groupingBy(HistoryItem::getExperimentKey, Collectors.counting()));
     }
 
     /** Streams the answer of each solver job in the history. */
@@ -287,8 +302,10 @@ final class CampaignData {
     }
 
     /** Replaces the export with the staged pages, of which a repeated append or a new leader may have logged copies. */
-    void adoptStagedPages() {
-        history.clearItems();
+    void adoptStagedPages(boolean keepsHistory) {
+        if (!keepsHistory) {
+            history.clearItems();
+        }
         sections.forEach(ItemList::clearItems);
         stagedPages.streamItems().forEachOrdered(encoded -> {
             SectionPage page = SolverCodec.parseMessage(SectionPage.parser(), encoded);

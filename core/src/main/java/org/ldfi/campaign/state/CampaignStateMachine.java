@@ -96,6 +96,8 @@ public final class CampaignStateMachine {
         timeMs = Math.max(timeMs, whole.getTimeMs());
         Step step = new Step(index, timeMs, whole.getSearchVersion(), whole.getFormatVersion());
         runningCampaignsById.values().forEach(campaign -> runIfRunning(campaign, step, campaign::followSearchVersion));
+        long freeHeapBytes = CampaignData.toLimit(whole.getFreeHeapBytes());
+        getRunningCampaigns().forEach(campaign -> campaign.getSearch().limitHeapGrowth(freeHeapBytes));
         if (step.hasGroups()) {
             groups.adoptCampaigns(campaignsById.values());
         }
@@ -428,7 +430,11 @@ public final class CampaignStateMachine {
         if (leaders.size() > MAX_LEADER_COUNT) {
             leaders.remove(0);
         }
-        membership.applyRestore(start.getRestoreId(), start.getInitialMinWorkers());
+        if (start.getMayBeOwnBackup()) {
+            membership.applyAmbiguousRestore(start.getRestoreId(), start.getInitialMinWorkers());
+        } else {
+            membership.applyRestore(start.getRestoreId(), start.getInitialMinWorkers());
+        }
         membership.initializeMinWorkers(start.getInitialMinWorkers());
         retention = start.getRetention();
     }

@@ -1,16 +1,24 @@
 package org.ldfi.campaign.state;
 
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignRecord;
 import org.ldfi.campaign.proto.CampaignRecord.SearchLoss;
+import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.EndPart;
+import org.ldfi.solver.SolverCodec;
 
 /** Decides when one {@link Campaign} needs an end record, which parts belong to it, and whether this coordinator adopts it. */
 record EndRecords(Campaign campaign, CampaignRecord.Builder record) {
+    private static final String DISCARDED_SEARCH_NOTICE =
+            "the search of this campaign did not fit the heap of a coordinator,"
+                    + " which has discarded it; this result is whole, but a resume starts the search again";
+
     CampaignRecord createRecord() {
         CampaignRecord.Builder end = record.build().toBuilder()
                 .clearSearchVersion()
                 .clearForeignSearchVersion()
+                .setCountedTaskIds(campaign.toRecord().getCountedTaskIds())
                 .setTargetChecks(campaign.getTargetChecks().toRecord())
                 .setRecordedBytes(campaign.getStoredBytes());
         if (end.getDiscardedSearchVersion() != 0) {
@@ -59,6 +67,12 @@ record EndRecords(Campaign campaign, CampaignRecord.Builder record) {
         record.setSearchLoss(SearchLoss.SEARCH_LOSS_LOGGED)
                 .setDiscardedSearchVersion(step.searchVersion())
                 .setIsEndPending(true);
+        CampaignStatus.Builder status = record.getStatusBuilder();
+        if (!Verdicts.isFinal(status.getSummary().getStopReason())
+                && !status.getIsReconstructed()
+                && !status.getNoticesList().contains(DISCARDED_SEARCH_NOTICE)) {
+            status.addNotices(DISCARDED_SEARCH_NOTICE);
+        }
         campaign.discardReplay();
         setChangeIndex(step.index());
     }
@@ -88,17 +102,27 @@ record EndRecords(Campaign campaign, CampaignRecord.Builder record) {
     }
 
     private CampaignRecord adoptRecord(CampaignRecord end, Step step) {
-        campaign.getData().adoptStagedPages();
+        // The other coordinators then still have the history: a resume continues it, and a late result may contradict
+        // it.
+        boolean keepsHistory = campaign.hasUnloggedLoss() && end.getDiscardedSearchVersion() == 0;
+        campaign.getData().adoptStagedPages(keepsHistory);
         // A leader that adopts its own record still refers to the replaced campaign.
         record.clearIsEndPending();
-        CampaignRecord.Builder adopted =
-                end.toBuilder().clearIsEndPending().clearSearchLoss().setChangeIndex(step.index());
-        if (campaign.hasUnloggedLoss() && adopted.getDiscardedSearchVersion() == 0) {
-            // The other coordinators still have the history, and a resume continues it.
+        CampaignRecord.Builder adopted = end.toBuilder()
+                .clearCountedTaskIds()
+                .clearIsEndPending()
+                .clearSearchLoss()
+                .setChangeIndex(step.index());
+        if (keepsHistory) {
+            CampaignRecord.Builder own = campaign.toRecord();
+            // This coordinator has also counted the results between the end and its record.
+            BitSet countedTaskIds = SolverCodec.decodeBitSet(own.getCountedTaskIds());
+            countedTaskIds.and(SolverCodec.decodeBitSet(end.getCountedTaskIds()));
             adopted.setSearchLoss(SearchLoss.SEARCH_LOSS_LOCAL)
                     .setForeignSearchVersion(step.searchVersion())
-                    .setDiscoveries(campaign.getDiscoveries().toRecord())
-                    .setInheritedExperimentCount(campaign.getData().getExperimentCount());
+                    .setDiscoveries(own.getDiscoveries())
+                    .setCountedTaskIds(SolverCodec.encodeBitSet(countedTaskIds))
+                    .addAllFailureWitnesses(own.getFailureWitnessesList());
         }
         return adopted.build();
     }

@@ -35,16 +35,17 @@ record ForeignReplay(
             record.setHasUnknownResult(true);
             return Disposition.DISPOSITION_DISCARDED;
         }
-        search.inheritResult(TaskReports.decodeRun(report));
+        search.inheritResult(TaskReports.decodeRun(report), record.getInheritedExperimentCount());
         if (countedTaskIds.get((int) result.getTaskId())) {
             return Disposition.DISPOSITION_DUPLICATE;
         }
+        long experimentKey = TaskReports.computeUnansweredKey(report);
         if (SearchVersion.hasCurrentEvidence(step.searchVersion())) {
-            data.addResult(result, report.getIsCompressed());
+            data.addResult(result, report.getIsCompressed(), experimentKey);
         } else {
             TaskResultMessage.Builder stored = result.toBuilder();
             stored.getRanBuilder().clearObservation();
-            data.addResult(stored.build(), false);
+            data.addResult(stored.build(), false, experimentKey);
         }
         countedTaskIds.set((int) result.getTaskId());
         failedAttempts.removeTask(result.getTaskId());

@@ -3,6 +3,7 @@ package org.ldfi.campaign.state;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.ldfi.campaign.proto.FleetEvent.Kind;
@@ -109,6 +110,17 @@ public final class Membership {
             version++;
             fleet = new Fleet(MembershipRecord.getDefaultInstance(), 0);
             fleet.setMinWorkers(minWorkers);
+        }
+    }
+
+    /** As {@link #applyRestore}, for a backup that may be this cluster's own. Its retirements and a larger {@code min_workers} stay. */
+    void applyAmbiguousRestore(long newRestoreId, int minWorkers) {
+        List<WorkerRecord> retiredRecords = recordsById.values().stream()
+                .filter(record -> record.getState() == WorkerState.WORKER_STATE_RETIRED)
+                .toList();
+        if (newRestoreId != restoreId) {
+            applyRestore(newRestoreId, Math.max(minWorkers, getMinWorkers()));
+            retiredRecords.forEach(this::putRecord);
         }
     }
 

@@ -96,7 +96,7 @@ final class ReconstructedResult {
                 .map(CountedExperiment::judgement)
                 .filter(judgement -> judgement.cause() != null)
                 .forEach(judgement -> repeatCounts.merge(Signature.of(judgement), -1, Integer::sum));
-        findings = selectFindings(repeatCounts);
+        findings = selectFindings(repeatCounts, data.countUnansweredRuns());
         isComplete = hasRunEverySet
                 && findings.size()
                         == failures.stream()
@@ -106,10 +106,11 @@ final class ReconstructedResult {
     }
 
     /**
-     * The history does not say which experiment a repeat belongs to, and all runs without an answer have one signature. So each repeat
-     * confirms one finding, the smallest first, and no such run does if a subset of its faults has failed.
+     * A repeat confirms the smallest run with its signature. All runs without an answer have one signature, so the history names their
+     * experiments. Before format 7 it did not, and any repeat may have confirmed any of them; each has failed in three fresh targets.
+     * No run without a digest is a finding if a subset of its faults has failed.
      */
-    private List<Finding> selectFindings(Map<Signature, Integer> repeatCounts) {
+    private List<Finding> selectFindings(Map<Signature, Integer> repeatCounts, Map<Long, Long> unansweredCountsByKey) {
         Set<CountedExperiment> minimalRuns = Set.copyOf(hasRunEverySet ? failures : selectMinimalRuns(failures));
         Map<String, List<CountedExperiment>> runsById = failures.stream()
                 .collect(Collectors.groupingBy(run -> getFindingCause(run).computeId()));
@@ -117,10 +118,14 @@ final class ReconstructedResult {
         for (CountedExperiment run : failures) {
             String id = getFindingCause(run).computeId();
             Signature signature = Signature.of(run.judgement());
+            boolean isUnanswered = ExitCauses.isUnanswered(run.judgement());
+            boolean isRepeated = (isUnanswered && !unansweredCountsByKey.containsKey(0L))
+                    ? unansweredCountsByKey.getOrDefault(FailureWitnesses.computeKey(run.experiment()), 0L) > 1
+                    : repeatCounts.getOrDefault(signature, 0) > 0;
             if (runsById.containsKey(id)
-                    && repeatCounts.getOrDefault(signature, 0) > 0
+                    && isRepeated
                     && (run.judgement().evidenceDigest() != 0 || minimalRuns.contains(run))) {
-                repeatCounts.merge(signature, -1, Integer::sum);
+                repeatCounts.merge(signature, isUnanswered ? 0 : -1, Integer::sum);
                 selected.add(createFinding(run, Objects.requireNonNull(runsById.remove(id))));
             }
         }

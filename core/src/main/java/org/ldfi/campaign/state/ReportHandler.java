@@ -131,7 +131,7 @@ final class ReportHandler {
         if (effect == Search.Effect.IGNORED) {
             return isFirst ? Disposition.DISPOSITION_DISCARDED : classifyCopy(report);
         }
-        data.addResult(result, report.getIsCompressed());
+        data.addResult(result, report.getIsCompressed(), TaskReports.computeUnansweredKey(report));
         countedTaskIds.set((int) result.getTaskId());
         RetriedPasses.countResult(record, result, failedAttempts.getFailures(result.getTaskId()));
         failedAttempts.removeTask(result.getTaskId());

@@ -4,13 +4,16 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignRecord;
 import org.ldfi.campaign.proto.CampaignSummary;
 import org.ldfi.campaign.proto.TaskReport;
+import org.ldfi.lineage.ExitCauses;
 import org.ldfi.solver.CountedExperiment;
 import org.ldfi.solver.SearchWorker;
 import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.TaskResult;
 import org.ldfi.solver.proto.CountedExperimentMessage;
 import org.ldfi.solver.proto.JudgementMessage;
+import org.ldfi.solver.proto.OutcomeCode;
 import org.ldfi.solver.proto.TaskMessage;
+import org.ldfi.solver.proto.TaskResultMessage;
 
 /** What a report with a result means to every search version. */
 final class TaskReports {
@@ -52,6 +55,20 @@ final class TaskReports {
         return lastFailure.toBuilder()
                 .setResult(SolverCodec.encodeResult(result))
                 .build();
+    }
+
+    static boolean isUnanswered(TaskResultMessage result) {
+        JudgementMessage judgement = result.getRan().getJudgement();
+        return judgement.getOutcome() == OutcomeCode.OUTCOME_MISSING_EVIDENCE
+                && ExitCauses.isUnanswered(SolverCodec.decodeJudgement(judgement));
+    }
+
+    /** Returns the key of the experiment of a result without an answer, since no digest tells those apart; or else 0. */
+    static long computeUnansweredKey(TaskReport report) {
+        return isUnanswered(report.getResult()) && !report.getRun().isEmpty()
+                ? FailureWitnesses.computeKey(
+                        SolverCodec.decodeExperiment(parseRun(report).getExperiment()))
+                : 0;
     }
 
     /** A report does not hold its round. A new search repeats inherited experiments in its first. */

@@ -107,16 +107,20 @@ final class Verdicts {
                 || reason == StopReason.STOP_REASON_UNTESTED;
     }
 
+    /** Returns whether no resume continues a campaign that has ended for {@code reason}. */
+    static boolean isFinal(StopReason reason) {
+        return hasSearchEnded(reason) || reason == StopReason.STOP_REASON_NONDETERMINISTIC;
+    }
+
     /** Returns whether the campaign has no final answer, and can make progress under the budgets of {@code definition}. */
     static boolean canResume(CampaignRecord.Builder record, CampaignDefinition definition) {
         CampaignSummary.Builder summary = record.getStatusBuilder().getSummaryBuilder();
         return switch (summary.getStopReason()) {
-            case STOP_REASON_COMPLETE, STOP_REASON_NONDETERMINISTIC, STOP_REASON_FLAKY, STOP_REASON_UNTESTED -> false;
             case STOP_REASON_MAX_EXPERIMENTS ->
                 CampaignData.toLimit(definition.getMaxExperiments()) > record.getMaxExperiments();
             case STOP_REASON_MAX_DURATION ->
                 CampaignData.toLimit(definition.getMaxDurationMs()) > summary.getElapsedMs();
-            default -> true;
+            default -> !isFinal(summary.getStopReason());
         };
     }
 }

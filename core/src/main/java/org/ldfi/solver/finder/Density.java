@@ -19,7 +19,7 @@ final class Density {
     }
 
     void acceptOutcome(boolean hasPassed) {
-        faultCount *= Math.exp(STEP * (hasPassed ? FAILING_SHARE : FAILING_SHARE - 1));
+        faultCount *= StrictMath.exp(STEP * (hasPassed ? FAILING_SHARE : FAILING_SHARE - 1));
         faultCount = Math.max(MIN_FAULT_COUNT, Math.min(MAX_FAULT_COUNT, faultCount));
     }
 }

@@ -65,6 +65,29 @@ class HeapExhaustionTest {
         assertThat(exhaustedNodes).hasSize(1);
     }
 
+    @Test
+    void statusSaysThatALeaderHasDiscardedTheSearchOfAnEndedCampaign() throws ReflectiveOperationException {
+        long largeId = cluster.submit(large.setMaxExperiments(10));
+        cluster.simulator.runFor(300);
+        SimulatedCoordinator follower = cluster.getFollower();
+        exhaustHeaps(List.of(follower), largeId, 0);
+        CampaignStatus ended = awaitRecordedEnd(largeId);
+        assertThat(exhaustedNodes).containsExactly(follower);
+        assertThat(ended.getNoticesList()).noneMatch(notice -> notice.contains("discarded"));
+
+        for (int attempt = 0; attempt < 100 && !cluster.getLeader().equals(follower); attempt++) {
+            cluster.getLeader().restart();
+            cluster.getStatus(largeId);
+        }
+
+        CampaignStatus status = cluster.getStatus(largeId);
+        assertThat(status.getSummary()).isEqualTo(ended.getSummary());
+        assertThat(status.getNoticesList()).last().asString().contains("discarded", "starts the search again");
+        large.clearMaxExperiments();
+        assertCompletionAfterResume(largeId, cluster.submit(defineCampaign("other")));
+        assertThat(cluster.getStatus(largeId).getNoticesList()).noneMatch(notice -> notice.contains("discarded"));
+    }
+
     /** The seed selects the coordinators and the call that fail, and when leaders die and the campaign is cancelled and resumed. */
     @ParameterizedTest
     @MethodSource("listSeeds")

@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.campaign.ArchiveStore;
 import org.ldfi.campaign.Meshes;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignSummary;
@@ -19,13 +21,16 @@ import org.ldfi.campaign.proto.Discovery;
 import org.ldfi.campaign.proto.Disposition;
 import org.ldfi.campaign.proto.FailureKind;
 import org.ldfi.campaign.proto.GapMessage;
+import org.ldfi.campaign.proto.LogEntry;
 import org.ldfi.campaign.proto.MembershipRequest;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.proto.Verdict;
 import org.ldfi.campaign.proto.WorkerIdentity;
+import org.ldfi.campaign.state.CampaignStateMachine;
 import org.ldfi.campaign.state.Discoveries;
 import org.ldfi.campaign.state.FailureWitnesses;
+import org.ldfi.campaign.state.StrategyInterceptor;
 import org.ldfi.campaign.state.TargetChecks;
 import org.ldfi.lineage.graph.proto.ReusableLineage;
 import org.ldfi.model.Evidence;
@@ -149,6 +154,48 @@ class ReportAcceptanceTest extends DeployedTargetTestBase {
         cluster.awaitEnd(id, 10 * TIMEOUT_MS);
         assertThat(cluster.getStatus(id).getSummary().getVerdict()).isEqualTo(Verdict.VERDICT_INCOMPLETE);
         assertThat(cluster.getStatus(id).getCoverage().getOpenGapsList()).containsExactly(LATE_CALL_GAP);
+    }
+
+    /** If it did not, it could resume the campaign alone or, as the next leader, restore the verdict. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCoordinatorThatHasLostTheSearchSeesARetractionAtTheSameEntry(boolean isDiscovery)
+            throws ReflectiveOperationException {
+        CampaignDefinition.Builder definition = definePassingCampaign();
+        deployVersion(definition, "v1");
+        awaitPass(definition);
+        if (isDiscovery) {
+            sendDiscovery("v1", true);
+        } else {
+            TaskReport.Builder copy =
+                    findCommittedReport(report -> report.getResult().hasRan());
+            copy.getResultBuilder().getRanBuilder().getJudgementBuilder().setEvidenceDigest(7);
+            sendReport(copy);
+        }
+        CampaignStateMachine intact = new CampaignStateMachine(ArchiveStore.IN_MEMORY);
+        CampaignStateMachine exhausted = new CampaignStateMachine(ArchiveStore.IN_MEMORY, () -> {});
+        boolean isRecorded = false;
+
+        for (LogEntry entry : listEntries()) {
+            boolean isSubmitted = !exhausted.getCampaigns().isEmpty();
+            Stream.of(intact, exhausted)
+                    .forEach(state -> state.applyEntry(state.getAppliedIndex() + 1, entry.getTerm(), entry));
+            if (!isSubmitted && !exhausted.getCampaigns().isEmpty()) {
+                StrategyInterceptor.interceptStrategy(exhausted.getCampaign(1), method -> {
+                    throw new OutOfMemoryError("injected failure");
+                });
+            }
+            isRecorded |= entry.getCommandsList().stream()
+                    .anyMatch(command -> command.getEndPart().getIsLast());
+            if (isRecorded) {
+                assertThat(exhausted.getCampaign(1).getStatus(0).build())
+                        .isEqualTo(intact.getCampaign(1).getStatus(0).build());
+            }
+        }
+
+        assertThat(exhausted.getCampaign(1).hasLostSearch()).isTrue();
+        assertThat(exhausted.getCampaign(1).getStatus(0).getSummary().getRetractedVerdict())
+                .isEqualTo(Verdict.VERDICT_NO_BUG);
     }
 
     @Test

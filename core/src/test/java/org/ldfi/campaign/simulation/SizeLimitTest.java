@@ -81,6 +81,44 @@ class SizeLimitTest {
         assertThat(cluster.awaitEnd(smallId, 600_000).getStopReason()).isEqualTo(StopReason.STOP_REASON_COMPLETE);
     }
 
+    /** Its 4,096 requested runs take 4 MB, and its stored bytes far less. */
+    @Test
+    void aCampaignWhoseRequestedRunsDoNotFitEndsWhileAnotherFinishes() {
+        SimulatedCluster cluster =
+                SimulatedCluster.start(4, CoordinatorOptions.DEFAULT.withMemoryLimits(1_500_000, 3_000_000));
+        long smallId =
+                cluster.submit(cluster.defineCampaign("small", Meshes.createFanOut(2), 1, SearchOptions.Mode.WHOLE_RUN)
+                        .setExperimentDelayMs(20_000));
+        CampaignDefinition.Builder definition = defineWideCampaign(cluster, "large");
+
+        CampaignSummary large = cluster.awaitEnd(cluster.submit(definition), 100_000);
+
+        assertThat(large.getStopReason()).isEqualTo(StopReason.STOP_REASON_LIMIT_EXCEEDED);
+        assertThat(large.getStopMessage()).contains("the limit is 2929 KiB, half of the coordinator's heap");
+        assertThat(large.getConfirmedFindingCount()).isPositive();
+        assertThat(cluster.awaitEnd(smallId, 600_000).getStopReason()).isEqualTo(StopReason.STOP_REASON_COMPLETE);
+    }
+
+    @Test
+    void aSubmissionWaitsWhileTheRequestedRunsOfOthersLeaveLittleRoom() {
+        SimulatedCluster cluster =
+                SimulatedCluster.start(4, CoordinatorOptions.DEFAULT.withMemoryLimits(2_300_000, 4_600_000));
+        long id = cluster.submit(defineWideCampaign(cluster, "first"));
+        cluster.simulator.runUntil(
+                () -> cluster.getCampaign(id).getSearch().getOpenTasks().size() >= 4_096, 100_000);
+
+        assertThatThrownBy(() -> cluster.submit(defineWideCampaign(cluster, "second")))
+                .hasMessageContaining("wait for a campaign to end");
+
+        assertThat(cluster.getCampaign(id).isRunning()).isTrue();
+    }
+
+    private static CampaignDefinition.Builder defineWideCampaign(SimulatedCluster cluster, String name) {
+        cluster.checker.comparesWithOracle = false;
+        return cluster.defineCampaign(name, Meshes.createFanOut(35), 2, SearchOptions.Mode.WHOLE_RUN)
+                .setExperimentDelayMs(100);
+    }
+
     @Test
     void aLongHistoryIsReplayedInSeveralEntriesAlsoAcrossARestart() {
         SimulatedCluster cluster = SimulatedCluster.start(20, CoordinatorOptions.DEFAULT);

@@ -2,6 +2,10 @@ package org.ldfi.campaign.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -10,21 +14,27 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.ExpectedFailure;
 import org.ldfi.campaign.ArchiveStore;
 import org.ldfi.campaign.CampaignClient;
+import org.ldfi.campaign.LogStateMachine;
 import org.ldfi.campaign.Meshes;
 import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.campaign.proto.CampaignRecord;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CancelRequest;
 import org.ldfi.campaign.proto.Command;
 import org.ldfi.campaign.proto.LogEntry;
+import org.ldfi.campaign.proto.StateHeader;
 import org.ldfi.campaign.proto.StopProposal;
 import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.campaign.proto.Submission;
 import org.ldfi.campaign.proto.SubmitRequest;
+import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
 import org.ldfi.campaign.state.CampaignStateMachine;
+import org.ldfi.campaign.state.LossyUpgrades;
 import org.ldfi.mesh.emulator.PlainEmulator;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.RunNotes;
+import org.ldfi.model.TargetException;
 import org.ldfi.solver.Finding;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SearchVersion;
@@ -71,10 +81,107 @@ class UpgradedFindingsTest {
     }
 
     @Test
+    void everyUpgradeFromFormat6ThatWouldLoseAResultIsIdentified() {
+        runCampaignWithExit();
+        formatVersion = 6;
+        CampaignStateMachine original = new CampaignStateMachine(ArchiveStore.IN_MEMORY);
+        int lossyCount = 0;
+
+        for (int index = 0; index < cluster.consensus.committed.size(); index++) {
+            applyCommittedEntry(original, index, UnaryOperator.identity());
+            if (!original.getRunningCampaigns().isEmpty()) {
+                CampaignStateMachine upgraded = replayAsOtherVersion(index + 1);
+                List<Long> campaignIds = LossyUpgrades.findCampaignsWithUnnamedResults(upgraded);
+                applyCommand(upgraded, SearchVersion.CURRENT, 0, Command.newBuilder());
+                boolean isLossy = !listFindingIds(upgraded).containsAll(listFindingIds(original))
+                        || getStatus(upgraded).getSummary().getExperimentCount()
+                                < getStatus(original).getSummary().getExperimentCount();
+
+                assertThat(campaignIds).as("upgrade after entry " + index).hasSize(isLossy ? 1 : 0);
+                lossyCount += isLossy ? 1 : 0;
+            }
+        }
+
+        assertThat(lossyCount).isPositive();
+    }
+
+    @Test
     void aPackThatExitsBecomesNoFinding() {
         runCampaignWithExit(3, SearchOptions.Mode.GUARDED);
 
         assertEveryUpgradeKeepsFindings(StopReason.STOP_REASON_CANCELLED);
+    }
+
+    @Test
+    void anExitThatAwaitsItsConfirmationDoesNotReplaceAConfirmedOne() {
+        runCampaignWithSlowAndQuickExit();
+
+        assertEveryUpgradeKeepsFindings(StopReason.STOP_REASON_CANCELLED);
+    }
+
+    /** The history of an earlier format does not say which of the exits was repeated. */
+    @Test
+    void anExitIsKeptFromASnapshotOfFormat6() throws IOException {
+        runCampaignWithSlowAndQuickExit();
+        List<String> finalIds = listFindingIds(cluster.checker.getState());
+        CampaignStateMachine original = new CampaignStateMachine(ArchiveStore.IN_MEMORY);
+
+        for (int index = 0; index < cluster.consensus.committed.size(); index++) {
+            applyCommittedEntry(original, index, UpgradedFindingsTest::clearRunsOfFailures);
+            if (!original.getRunningCampaigns().isEmpty()) {
+                CampaignStateMachine upgraded = restoreAsOtherVersion(original);
+                applyCommand(upgraded, SearchVersion.CURRENT, 0, Command.newBuilder());
+                assertThat(listFindingIds(upgraded))
+                        .as("upgrade after entry " + index)
+                        .containsAll(listFindingIds(original))
+                        .isSubsetOf(finalIds);
+            }
+        }
+    }
+
+    private static LogEntry.Builder clearRunsOfFailures(LogEntry.Builder entry) {
+        entry.getCommandsBuilderList().stream()
+                .filter(Command.Builder::hasReports)
+                .flatMap(command -> command.getReportsBuilder().getReportsBuilderList().stream())
+                .filter(TaskReport.Builder::hasFailure)
+                .forEach(TaskReport.Builder::clearRun);
+        return entry;
+    }
+
+    private static CampaignStateMachine restoreAsOtherVersion(CampaignStateMachine state) throws IOException {
+        ByteArrayOutputStream saved = new ByteArrayOutputStream();
+        try (LogStateMachine.Snapshot snapshot = state.takeSnapshot()) {
+            snapshot.writeTo(saved);
+        }
+        InputStream input = new ByteArrayInputStream(saved.toByteArray());
+        ByteArrayOutputStream edited = new ByteArrayOutputStream();
+        StateHeader.parseDelimitedFrom(input).writeDelimitedTo(edited);
+        CampaignRecord.parseDelimitedFrom(input).toBuilder()
+                .setSearchVersion(SearchVersion.CURRENT - 1)
+                .build()
+                .writeDelimitedTo(edited);
+        input.transferTo(edited);
+        CampaignStateMachine restored = new CampaignStateMachine(ArchiveStore.IN_MEMORY);
+        restored.restoreSnapshot(new ByteArrayInputStream(edited.toByteArray()));
+        return restored;
+    }
+
+    /** The smaller set exits only after the larger one has been confirmed. */
+    private void runCampaignWithSlowAndQuickExit() {
+        CampaignDefinition.Builder definition =
+                cluster.defineDeployedCampaign("example", Meshes.createFanOut(2), 1, SearchOptions.Mode.WHOLE_RUN);
+        cluster.checker.comparesWithOracle = false;
+        cluster.getTarget("example").behaviour = (run, evidence) -> {
+            List<String> faultIds = run.experiment().faults().getIds();
+            if (faultIds.contains("crash:leaf0.0")
+                    && listFindingIds(cluster.checker.getState()).size() < 2) {
+                throw TargetException.ofInfrastructure("not ready");
+            }
+            return faultIds.stream().anyMatch(id -> id.startsWith("crash:leaf"))
+                    ? Breakage.NO_ANSWER.answer(evidence)
+                    : evidence;
+        };
+        cluster.awaitEnd(cluster.submit(definition.setExperimentDelayMs(100)), TIMEOUT_MS);
     }
 
     private void runCampaignWithExit() {
@@ -138,6 +245,32 @@ class UpgradedFindingsTest {
 
         assertThat(CampaignClient.decodeFindings(getStatus(upgraded)))
                 .containsExactlyInAnyOrderElementsOf(CampaignClient.decodeFindings(cancelled));
+    }
+
+    /** The second version repeats every run of the first, with another digest. */
+    @Test
+    void theRunsOfTwoEarlierVersionsNeedOnlyEqualOutcomes() {
+        long id = cluster.submit(defineCampaign(SearchOptions.Mode.GUARDED, false));
+        cluster.simulator.runUntil(() -> cluster.getCampaign(id).getStatus(0).getFindingsCount() > 0, TIMEOUT_MS);
+        CampaignStateMachine upgraded = replayAsOtherVersion(cluster.consensus.committed.size());
+
+        for (CommittedEntry committed : cluster.consensus.committed) {
+            SolverCodec.parseMessage(LogEntry.parser(), committed.data()).toBuilder().getCommandsBuilderList().stream()
+                    .filter(Command.Builder::hasReports)
+                    .forEach(command -> {
+                        command.getReportsBuilder().getReportsBuilderList().stream()
+                                .filter(report -> report.getResult().hasRan())
+                                .map(report -> report.getResultBuilder()
+                                        .getRanBuilder()
+                                        .getJudgementBuilder())
+                                .forEach(judgement -> judgement.setEvidenceDigest(judgement.getEvidenceDigest() + 1));
+                        applyCommand(upgraded, SearchVersion.CURRENT + 1, 0, command);
+                    });
+        }
+        applyCommand(upgraded, SearchVersion.CURRENT, 0, Command.newBuilder());
+
+        assertThat(getStatus(upgraded).getSummary().getStopReason()).isEqualTo(StopReason.STOP_REASON_NONE);
+        assertThat(listFindingIds(upgraded)).containsAll(listFindingIds(cluster.checker.getState()));
     }
 
     @Test

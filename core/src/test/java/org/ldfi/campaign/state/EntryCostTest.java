@@ -3,6 +3,7 @@ package org.ldfi.campaign.state;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -201,6 +202,44 @@ class EntryCostTest {
         assertThat(summary.getStopMessage()).contains("--confirm 1000000");
         assertThat(summary.getConfirmedFindingCount()).isPositive();
         assertThat(summary.getCompleteUpTo()).isPositive();
+    }
+
+    @Test
+    void aSelectionBeyondTheLoggedHeapEndsOnEveryReplicaAndResumesWithALargerOne() throws IOException {
+        Scale scale = new Scale(3, 6, 4, 1, 0, SearchOptions.Mode.GUARDED, 200);
+        ReplicaDriver driver = new ReplicaDriver(2);
+        driver.freeHeapBytes = 50_000;
+        long campaignId = driver.submitCampaign("large", scale.createOptions(), scale.createTarget(), 0);
+        long otherId = driver.submitCampaign(
+                "other",
+                new Scale(3, 6, 4, 1, 0, SearchOptions.Mode.GUARDED, 1).createOptions(),
+                scale.createTarget(),
+                0);
+        driver.finishCampaign(campaignId);
+        driver.finishCampaign(otherId);
+
+        CampaignSummary summary = driver.getCampaign(campaignId).getStatus(0).getSummary();
+        assertThat(summary.getStopReason()).isEqualTo(StopReason.STOP_REASON_LIMIT_EXCEEDED);
+        assertThat(summary.getStopMessage()).contains("the coordinator's heap");
+        assertThat(summary.getConfirmedFindingCount()).isPositive();
+        assertThat(summary.getCompleteUpTo()).isPositive();
+        assertThat(ReplicaDriver.saveSnapshot(driver.replicas.get(1)))
+                .isEqualTo(ReplicaDriver.saveSnapshot(driver.replicas.get(0)));
+
+        driver.restartReplica(1);
+        driver.freeHeapBytes = 1_000_000;
+        driver.submitCampaign("large", scale.createOptions(), scale.createTarget(), 0);
+        long maxPendingBytes = 0;
+        while (driver.getCampaign(campaignId).isRunning()) {
+            maxPendingBytes = Math.max(
+                    maxPendingBytes, driver.getCampaign(campaignId).getSearch().estimatePendingBytes());
+            driver.advanceCampaign(campaignId);
+        }
+
+        assertThat(maxPendingBytes).isGreaterThan(500_000);
+        assertThat(driver.replicas.get(1).getCampaigns())
+                .allMatch(campaign ->
+                        campaign.getStatus(0).getSummary().getStopReason() == StopReason.STOP_REASON_COMPLETE);
     }
 
     private static long countPayloadBytes(Command command) {

@@ -9,6 +9,8 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.campaign.proto.MembershipRecord;
 import org.ldfi.campaign.proto.MembershipRequest;
 import org.ldfi.campaign.proto.WorkerIdentity;
@@ -37,6 +39,32 @@ class MembershipTest {
                 .isEqualTo(6);
         assertThat(new Membership(record.setDepartureCount(30).build()).getMinWorkers())
                 .isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 5", "7, 7"})
+    void aRestoreOfAnAmbiguousBackupKeepsItsRetirementsAndTheLargerMinWorkers(int configuredCount, int expectedCount) {
+        MembershipRecord.Builder record = MembershipRecord.newBuilder().setMinWorkers(5);
+        record.addWorkersBuilder()
+                .setState(WorkerState.WORKER_STATE_RETIRED)
+                .getWorkerBuilder()
+                .setWorkerId("retired");
+        record.addWorkersBuilder()
+                .setState(WorkerState.WORKER_STATE_LIVE)
+                .getWorkerBuilder()
+                .setWorkerId("live");
+        Membership membership = new Membership(record.build());
+
+        membership.applyAmbiguousRestore(1, configuredCount);
+
+        assertThat(membership.getMinWorkers()).isEqualTo(expectedCount);
+        assertThat(membership.getState("retired")).isEqualTo(WorkerState.WORKER_STATE_RETIRED);
+        assertThat(membership.getMemberCount()).isZero();
+
+        membership.applyRequest(
+                MembershipRequest.newBuilder().setSetMinWorkers(2).build());
+        membership.applyAmbiguousRestore(1, configuredCount);
+        assertThat(membership.getMinWorkers()).as("under the next leader").isEqualTo(2);
     }
 
     private static final class Scenario {

@@ -54,6 +54,9 @@ final class ReplicaDriver {
     /** Receives each command with the bytes that the first replica allocated to apply it, which a coordinator does under its lock. */
     BiConsumer<Command, Long> allocationListener = (command, byteCount) -> {};
 
+    /** The {@code free_heap_bytes} of the next entries. */
+    long freeHeapBytes;
+
     private final Map<Long, Target> targetsById = new HashMap<>();
     private final Map<Long, SearchWorker> workersById = new HashMap<>();
     private final Map<Long, Integer> mergedCountsById = new HashMap<>();
@@ -146,6 +149,7 @@ final class ReplicaDriver {
                 .setFormatVersion(CampaignStateMachine.FORMAT_VERSION)
                 .setSearchVersion(SearchVersion.CURRENT)
                 .setTerm(1)
+                .setFreeHeapBytes(freeHeapBytes)
                 .setTimeMs(100 * ++index)
                 .addCommands(command)
                 .build();

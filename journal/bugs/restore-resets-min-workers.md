@@ -1,0 +1,8 @@
+# A restore of the cluster's own old backup reset `min_workers`
+
+- **Found by:** an independent model tester of [the fix for other clusters' backups](restore-ignores-min-workers.md), which had caused it.
+- **Symptom:** `min_workers` went from 5 to 1, and a retired worker gave a PASS.
+- **Cause:** A backup before 0.7.0 names no cluster. If no local log was related to it, it counted as foreign.
+- **Fix:** Such a backup keeps its retirements, and the larger of the two values applies.
+- **Test:** `MembershipTest.aRestoreOfAnAmbiguousBackupKeepsItsRetirementsAndTheLargerMinWorkers`.
+- **Cost:** After such a restore a cluster may need `set-min-workers` before it issues a verdict; `status` says so.
