@@ -8,6 +8,7 @@ A campaign that keeps 200 cores busy for half an hour takes three hours on 32, s
 2. Where does the time of a hard mesh go on 200 real workers, with the leader and the log, which `RoundBenchmark` omits?
 3. Which listing holds the meshes that need 20,000 to 100,000 CPU s, and do they end at all?
 4. Do tens of thousands of new differential cases agree after the changes? They take two hours on the cores that are free here.
+5. Why does linkedin-parseq repeat its whole listing of witnesses? Its first one starts only after 10,000 CPU s or more.
 
 ## The method
 
