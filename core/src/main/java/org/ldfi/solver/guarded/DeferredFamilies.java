@@ -2,6 +2,7 @@ package org.ldfi.solver.guarded;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.ldfi.model.Interner;
 import org.ldfi.solver.guarded.proto.FamilyList;
 import org.ldfi.solver.guarded.proto.JobAnswer;
 
@@ -11,21 +12,32 @@ import org.ldfi.solver.guarded.proto.JobAnswer;
  * That includes the sets with a fault that only a later version has: no subset reaches that fault, so they run as a subset does.
  */
 final class DeferredFamilies {
-    private static final long MAX_BYTES = 32 << 20;
+    private static final long MAX_BYTES = 128 << 20;
+    private static final int BYTES_PER_LIST = 128;
 
     private final List<FamilyList> lists = new ArrayList<>();
+
+    /** The names are most of a serialized list, and most lists have the same ones. */
+    private final Interner<FamilyList.Name> names = new Interner<>();
+
     private long byteCount;
     private boolean isComplete = true;
 
     void addAnswer(JobAnswer answer) {
-        lists.addAll(answer.getDeferredFamiliesList());
-        byteCount += answer.getDeferredFamiliesList().stream()
-                .mapToLong(FamilyList::getSerializedSize)
-                .sum();
+        answer.getDeferredFamiliesList().forEach(this::addList);
         isComplete &= byteCount <= MAX_BYTES && !answer.getOmitsDeferredFamilies();
         if (!isComplete) {
             lists.clear();
         }
+    }
+
+    private void addList(FamilyList list) {
+        FamilyList.Builder copy = list.toBuilder().clearNames();
+        list.getNamesList().forEach(name -> copy.addNames(names.getValue(names.internValue(name))));
+        lists.add(copy.build());
+        byteCount += BYTES_PER_LIST
+                + (long) Integer.BYTES * list.getNamesCount()
+                + list.getBody().size();
     }
 
     /** Returns whether the lists hold every set that the batch has found undetermined or has not decided. */

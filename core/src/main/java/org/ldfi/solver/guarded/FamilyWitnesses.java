@@ -62,7 +62,7 @@ final class FamilyWitnesses implements FamilySearch.Listener {
             answer.setOmitsDeferredFamilies(true);
         } else {
             FamilyList deferred = workspace.getFamilySearch().encodeDeferredFamilies();
-            if (deferred.getMembersCount() > 0) {
+            if (!deferred.getBody().isEmpty()) {
                 answer.addDeferredFamilies(deferred.toBuilder().setDomainIndex(workspace.domain.index()));
             }
         }

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import org.ldfi.lineage.graph.Keys;
 import org.ldfi.model.Fault;
 import org.ldfi.model.Interner;
+import org.ldfi.solver.SolverCodec;
 import org.ldfi.solver.guarded.family.Family.Factor;
 import org.ldfi.solver.guarded.family.Program.AttemptName;
 import org.ldfi.solver.guarded.proto.FamilyList;
@@ -36,9 +37,10 @@ final class FamilyListCodec {
 
     /** Returns a family for each one of {@code list}, with the windows and conflicts of {@code template}. */
     static List<Family> decodeFamilies(FamilyList list, Program program, Family template) {
-        Decoder decoder = new Decoder(list, program);
+        FamilyList.Body body = SolverCodec.parseMessage(FamilyList.Body.parser(), list.getBody());
+        Decoder decoder = new Decoder(list.getNamesList(), body, program);
         List<Family> families = new ArrayList<>();
-        for (FamilyList.Member member : list.getMembersList()) {
+        for (FamilyList.Member member : body.getMembersList()) {
             List<Factor> factors = new ArrayList<>();
             for (int index = 0; index < member.getCountsCount(); index++) {
                 factors.add(new Factor(
@@ -46,7 +48,7 @@ final class FamilyListCodec {
                         member.getCounts(index)));
             }
             long[] words =
-                    new LongArrayList(list.getClassSets(member.getClassSet()).getWordsList()).toLongArray();
+                    new LongArrayList(body.getClassSets(member.getClassSet()).getWordsList()).toLongArray();
             families.add(template.withFactors(factors).withClasses(BitSet.valueOf(words)));
         }
         return template.divideShare(families);
@@ -55,6 +57,7 @@ final class FamilyListCodec {
     private static final class Encoder {
         private final Program program;
         private final FamilyList.Builder list = FamilyList.newBuilder();
+        private final FamilyList.Body.Builder body = FamilyList.Body.newBuilder();
         private final Interner<Integer> names = new Interner<>();
         private final Long2IntOpenHashMap references = new Long2IntOpenHashMap();
 
@@ -71,14 +74,14 @@ final class FamilyListCodec {
                     member.addCounts(factor.count())
                             .addTries(encodeTrie(factor.faults(), program.pathFaults.allFaults));
                 }
-                list.addMembers(member);
+                body.addMembers(member);
             }
             classSets
                     .getValues()
                     .forEach(classes ->
-                            list.addClassSetsBuilder().addAllWords(LongArrayList.wrap(classes.toLongArray())));
+                            body.addClassSetsBuilder().addAllWords(LongArrayList.wrap(classes.toLongArray())));
             names.getValues().forEach(this::addName);
-            return list.build();
+            return list.setBody(body.build().toByteString()).build();
         }
 
         private void addName(int name) {
@@ -102,21 +105,21 @@ final class FamilyListCodec {
                     children.add(names.internValue(trie.names[index]));
                     children.add(encodeTrie(trie.children[index], allFaults.getChild(trie.names[index])));
                 }
-                references.put(key, list.getTriesCount());
-                list.addTriesBuilder().setBits(trie.bits).addAllChildren(children);
+                references.put(key, body.getTriesCount());
+                body.addTriesBuilder().setBits(trie.bits).addAllChildren(children);
             }
             return references.get(key);
         }
     }
 
     private static final class Decoder {
-        private final FamilyList list;
+        private final FamilyList.Body body;
         private final int[] names;
         private final Long2ObjectMap<FaultTrie> tries = new Long2ObjectOpenHashMap<>();
 
-        Decoder(FamilyList list, Program program) {
-            this.list = list;
-            names = list.getNamesList().stream()
+        Decoder(List<FamilyList.Name> nameMessages, FamilyList.Body body, Program program) {
+            this.body = body;
+            names = nameMessages.stream()
                     .mapToInt(name -> findName(name, program))
                     .toArray();
         }
@@ -134,7 +137,7 @@ final class FamilyListCodec {
             long key = Keys.combine(reference, allFaults.hash);
             FaultTrie trie = reference == ALL_FAULTS ? allFaults : tries.get(key);
             if (trie == null) {
-                FamilyList.Trie message = list.getTries(reference);
+                FamilyList.Trie message = body.getTries(reference);
                 Map<Integer, FaultTrie> children = new TreeMap<>();
                 for (int index = 0; index < message.getChildrenCount(); index += 2) {
                     int name = names[message.getChildren(index)];
