@@ -15,7 +15,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
@@ -140,7 +139,6 @@ class RetainedEvidenceIT extends CampaignTestBase {
 
     /** The two delayed requests without the hang both choose the first replica. */
     @Test
-    @ExpectedFailure(isIntermittent = true)
     void theHangOfAReplicaThatOnlyAnotherProcessHasSeenPasses() throws Exception {
         Files.writeString(directory.resolve("fallbacks"), "\n\n");
 

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.targets.services.checker.RepeatPolicy;
 import org.ldfi.targets.services.history.Call;
@@ -113,6 +114,22 @@ final class DelayedRuns {
         return runs.stream()
                 .filter(run -> run.streamCalls().map(Call::callName).anyMatch(callName::equals))
                 .count();
+    }
+
+    /**
+     * Returns whether {@code fault} hangs a replica of a service that the delayed runs of {@code experiment} call. Another process may have seen them
+     * choose that replica, so it then counts as reached, and {@link #hasMissedFault} demands that it fires.
+     */
+    boolean adoptReplicaHang(Experiment experiment, Fault fault) {
+        Set<Fault> points = getCoverage(experiment).recurringPoints();
+        boolean isCalled = fault.kind() == FaultKind.HANG
+                && points.stream()
+                        .anyMatch(point -> point.kind() == FaultKind.HANG
+                                && point.getRealService().equals(fault.getRealService()));
+        if (isCalled) {
+            points.add(fault);
+        }
+        return isCalled;
     }
 
     Coverage getCoverage(Experiment experiment) {

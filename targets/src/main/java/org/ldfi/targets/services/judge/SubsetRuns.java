@@ -67,7 +67,7 @@ record SubsetRuns(ServiceEnvironment environment, ExperimentJudge judge, Delayed
                 return true;
             }
         }
-        return false;
+        return delayedRuns.adoptReplicaHang(attempt.experiment().withFaults(otherFaults), fault);
     }
 
     /** A status or a cut can be injected with more parameters than are offered. */
