@@ -29,4 +29,5 @@ against 190 s with the file in the scratch directory (one run each, on three bus
 
 - A file that an earlier campaign wrote once, and that is only read now, is not seen. Nor is one in the home or temporary directory that only faults cause, or that is written once.
 - The deciding cold run is one first request, without repeats or a window for late work.
-- Without overlays, a correct system that writes outside files gets a gap. A copy of the working directory could test relative paths there.
+- Without overlays, a correct system that writes outside files gets a gap. A copy of the working directory was rejected on paper: a service that names its cache by an absolute path, or through a link,
+  would still read the warm file, and pass. Moving the file aside would lose the user's data in a crash, and disturb other copies.

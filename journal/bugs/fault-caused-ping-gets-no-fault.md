@@ -8,7 +8,7 @@
 - **Rejected on paper:** Passing a set's counts on to its supersets. Where a further fault prevents the message, a timer's would become an attempt of some runs, and its fault would never fire.
   Naming only the command would let a frequent poll of another key take the fault.
 - **Test:** `CommandCampaignIT.pingOrPollThatOnlyAFaultCausesGetsItsOwnFault` and its correct twin, `ExemptMessagesTest`.
-- **Cost:** Such a set has its runs twice, but not its windows, and adds injection points. That includes the session settings of a driver that reconnects.
+- **Cost:** Such a set has its runs twice, but not its windows, and adds injection points. That includes the session settings of a driver that reconnects: a correct ioredis client had five of them, and passed two faults in 8 experiments.
 - **What stays:** The test adds no runs, so it needs three, and more for a frequent poll. It finds nothing with `repeats: 1` or in a message of only the first request.
 
 ## Why a message of only some runs cannot get a fault

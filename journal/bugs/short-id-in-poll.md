@@ -7,3 +7,4 @@
 - **Test:** `VaryingPollTest`, `CommandCampaignIT`.
 - **Cost and limits:** An idle watch lasts up to twice as long while unknown commands arrive. An id of 3 or 4 characters needs eight messages, since a poll may rotate through short words.
   A shorter one is not recognized (`ProxyKnownIssuesTest`): two letters have 676 values, so they repeat as words do.
+  A poll that draws such ids sends the same bytes as one that rotates through country codes. Masking the word would then hide a request's read of another country.

@@ -16,3 +16,6 @@ attempts was a [race in the example](fault-on-closed-upstream.md). Without it, t
 **Test.** `PassEvidenceIT.theCrashOfAReplicaThatOnlyAStrayFailoverCalledPasses`. `theCrashOfAReplicaThatARetryCalledOnlyOnceIsNotFlaky` is expected to fail.
 
 **Cost.** Like the fault of a stray retry, the crash of such a replica passes without having fired.
+
+**Why the rest has no safe fix.** One caller skips a replica because an attempt timed out before it reached a proxy. Another sends one retry in many to that replica by design, and fails if it is down.
+The proxies record the same runs for both. A pass without the crash having fired is false for the second, and no number of further runs bounds how rarely it chooses that replica.

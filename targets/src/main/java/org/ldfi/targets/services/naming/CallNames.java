@@ -66,6 +66,8 @@ public final class CallNames {
 
     public final EndpointWords endpointWords = new EndpointWords();
 
+    final PathTokens pathTokens = new PathTokens();
+
     /** The plain TCP services whose commands the proxy cannot delimit. */
     final Set<String> servicesWithUnknownProtocol = ConcurrentHashMap.newKeySet();
 
@@ -102,9 +104,9 @@ public final class CallNames {
     private @Nullable String maskedName;
     private boolean hasAmbiguousFault;
 
-    /** Returns a number that grows whenever names change. Runs of different versions cannot be compared. */
+    /** Returns a number that grows whenever names change, or a run proves void. Runs of different versions cannot be compared. */
     public int getVersion() {
-        return version.get();
+        return version.get() + traffic.countVoidRuns();
     }
 
     boolean isNamedByBody(String name) {
@@ -453,6 +455,15 @@ public final class CallNames {
         Map<String, Call> secondByName = secondCalls.stream().collect(Collectors.toMap(Call::getName, call -> call));
         List<Call> unmatched = new ArrayList<>(listCallsWithOtherNames(secondCalls, firstCalls));
         for (Call call : listCallsWithOtherNames(firstCalls, secondCalls)) {
+            for (Call other : unmatched) {
+                if (call.getService().equals(other.getService())
+                        && pathTokens.learnPosition(
+                                call.getService(),
+                                call.request().split(" ", 2)[0],
+                                other.request().split(" ", 2)[0])) {
+                    recordChange(publishedNames.contains(call.callName()) ? call.callName() : null);
+                }
+            }
             // Of several generated names, the most similar is taken as the same call.
             unmatched.stream()
                     // Two names that answers have used both belong to calls that only some runs make.

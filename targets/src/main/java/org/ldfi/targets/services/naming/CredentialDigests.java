@@ -95,9 +95,12 @@ public final class CredentialDigests {
         return text.startsWith(NameDigests.PREFIX);
     }
 
-    /** A saved token in a parameter that is named like a credential is replaced twice, so a digest stays as it is. */
+    /**
+     * A saved token in a parameter that is named like a credential is replaced twice, so a digest stays as it is. So does
+     * the padding of random Base64 that happens to contain such a name.
+     */
     private static String computeDigest(String value, boolean isConstant) {
-        if (value.equals(VaryingText.MASK) || isDigest(value)) {
+        if (value.equals(VaryingText.MASK) || value.equals("=") || isDigest(value)) {
             return value;
         }
         return isConstant

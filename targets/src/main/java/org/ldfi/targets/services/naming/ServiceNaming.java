@@ -161,8 +161,10 @@ public final class ServiceNaming implements CallNaming {
     private String formatBaseName(String method, String target, boolean separatesCredentials) {
         PathGlob route = findGlob(routes, target);
         String path = route == null
-                ? VaryingText.maskText(CredentialDigests.replaceCredentials(
-                        UUID_PARAMETER.matcher(target).replaceAll(""), separatesCredentials))
+                ? names.pathTokens.joinValues(
+                        service.name(),
+                        VaryingText.maskText(CredentialDigests.replaceCredentials(
+                                UUID_PARAMETER.matcher(target).replaceAll(""), separatesCredentials)))
                 : route.text();
         String callName = SEPARATORS
                 .matcher(maskValuesWithSlashes(service.name() + "/" + method.toLowerCase(Locale.ROOT) + "/" + path))

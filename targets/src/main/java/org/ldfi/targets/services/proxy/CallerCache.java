@@ -81,6 +81,11 @@ final class CallerCache {
         return StallMonitor.isOverdue(startNanos) && ((DuplexChannel) connection).isInputShutdown();
     }
 
+    /** Returns whether the caller has closed its socket, which no lookup can then find. */
+    static boolean isClosed(Channel caller) {
+        return !caller.isActive() || (caller instanceof DuplexChannel duplex && duplex.isInputShutdown());
+    }
+
     void clearResults() {
         resultsByConnection.clear();
     }

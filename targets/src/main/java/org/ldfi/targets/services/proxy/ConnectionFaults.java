@@ -289,7 +289,9 @@ abstract class ConnectionFaults implements Tunnel.Filter {
         Set<String> crashedInstances = isReadingCaller
                 ? run.listCrashedInstances()
                 : instance.registry.getIsolation().listCrashedInstances();
-        crashedInstances.stream().filter(unknownInstances::contains).forEach(naming.getTraffic()::recordUnknownSender);
+        crashedInstances.stream()
+                .filter(unknownInstances::contains)
+                .forEach(unknown -> naming.getTraffic().recordUnknownSender(unknown, caller, run));
         if (connectedCaller != null && crashedInstances.contains(connectedCaller)) {
             naming.getTraffic().recordUnenforcedCrash(connectedCaller);
         }

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
  * Learns where the messages of an idle system hold random base64 ids, whose letters would otherwise count as words. One token does not
  * show which part of it is random, so that takes two. Thread-safe.
  */
-final class RandomIds {
+public final class RandomIds {
     private static final int MIN_ID_LENGTH = 16;
     private static final int MAX_FIELD_COUNT = 10_000;
     /** Random base64 has about 0.65 runs of one character class per character, and a camel-case name about 0.3. */
@@ -95,7 +95,8 @@ final class RandomIds {
         return measureCommonPrefix(new StringBuilder(first).reverse(), new StringBuilder(second).reverse());
     }
 
-    private static boolean isRandom(String id) {
+    /** Returns whether {@code id} is long, and changes its character class more often than a name does. */
+    public static boolean isRandom(String id) {
         return id.length() >= MIN_ID_LENGTH
                 && !DELIMITED_WORD.matcher(id).find()
                 && CHARACTER_RUN.matcher(id).results().count() >= MIN_RUNS_PER_CHARACTER * id.length();

@@ -543,7 +543,7 @@ public final class RunRegistry {
     private void recordUnknownSender(Route route, Channel caller, String crashedInstance) {
         if (caller.isActive()
                 || instances.stream().noneMatch(proxy -> proxy.isCrashed() && proxy.route.equals(route))) {
-            route.naming().getTraffic().recordUnknownSender(crashedInstance);
+            route.naming().getTraffic().recordUnknownSender(crashedInstance, caller, exclusiveRun);
         }
     }
 

@@ -1,6 +1,8 @@
 package org.ldfi.targets.services.proxy;
 
+import io.netty.channel.Channel;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -25,6 +27,8 @@ public final class TrafficProfile {
     private static final Duration DEFAULT_PING_PERIOD = Duration.ofSeconds(5);
 
     private static final int MAX_FINITE_CALL_COUNT = 100_000;
+    /** A caller that never awaits its responses must get its gap, and not repeat the experiments for good. */
+    private static final int MAX_VOID_RUN_COUNT = 3;
 
     private final Set<MessageContent> repeatedContents = ConcurrentHashMap.newKeySet();
     /** The texts that an idle system repeats with varying details. */
@@ -43,6 +47,9 @@ public final class TrafficProfile {
     private final Set<StandingCalls.Cursor> faultFreeCursors = ConcurrentHashMap.newKeySet();
 
     private final Set<StandingCalls.Cursor> refutedCursors = ConcurrentHashMap.newKeySet();
+
+    /** The runs in which a connection closed before its caller was known. Guarded by itself. */
+    private final Set<String> voidRunIds = new HashSet<>();
 
     private final Consumer<String> changeListener;
 
@@ -177,8 +184,27 @@ public final class TrafficProfile {
         return periodsByText.getOrDefault(text, isPoll ? Duration.ZERO : DEFAULT_PING_PERIOD);
     }
 
-    /** Records that a proxy had to guess whether {@code crashedInstance} has sent or received a message. */
-    void recordUnknownSender(String crashedInstance) {
+    private boolean addVoidRun(Run run) {
+        synchronized (voidRunIds) {
+            return voidRunIds.contains(run.getId())
+                    || (voidRunIds.size() < MAX_VOID_RUN_COUNT && voidRunIds.add(run.getId()));
+        }
+    }
+
+    public int countVoidRuns() {
+        synchronized (voidRunIds) {
+            return voidRunIds.size();
+        }
+    }
+
+    /**
+     * Records that a proxy had to guess whether {@code crashedInstance} has opened {@code caller}. If that has closed, its lookup may only
+     * have been slow. The first such runs are void instead of a gap, so that the experiments in progress start again.
+     */
+    void recordUnknownSender(String crashedInstance, Channel caller, @Nullable Run exclusiveRun) {
+        if (exclusiveRun != null && CallerCache.isClosed(caller) && addVoidRun(exclusiveRun)) {
+            return;
+        }
         gaps.add(GapKind.UNKNOWN_SENDER.createGap(
                 crashedInstance,
                 "after a crash of " + crashedInstance

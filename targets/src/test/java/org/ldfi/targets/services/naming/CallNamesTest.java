@@ -3,17 +3,24 @@ package org.ldfi.targets.services.naming;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.ldfi.ExpectedFailure;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.model.FaultSet;
+import org.ldfi.targets.services.config.ServicesFile.PortUse;
+import org.ldfi.targets.services.config.ServicesFile.ProxyRules;
+import org.ldfi.targets.services.config.ServicesFile.Readiness;
+import org.ldfi.targets.services.config.ServicesFile.Service;
 import org.ldfi.targets.services.history.Call;
 import org.ldfi.targets.services.history.Observation;
 import org.ldfi.targets.services.history.Observations;
 import org.ldfi.targets.services.history.VaryingText;
+import org.ldfi.targets.services.proxy.Protocol;
 
 class CallNamesTest {
     private final CallNames names = new CallNames();
@@ -34,17 +41,50 @@ class CallNamesTest {
         assertThat(names.pollChangedName()).isNull();
     }
 
-    /** A name has a dot for each slash. */
+    @ParameterizedTest
+    @CsvSource({"16, ''", "32, ''", "18, /meta"})
+    void base64ValuesWithSlashesInAPathGetOneName(int byteCount, String suffix) {
+        for (int seed = 0; seed < 50; seed++) {
+            Random random = new Random(seed);
+            CallNames learned = new CallNames();
+            ServiceNaming naming = createNaming(learned);
+            Supplier<Observation> generator = () -> {
+                byte[] value = new byte[byteCount];
+                random.nextBytes(value);
+                return createCallRun(naming, "/blobs/" + Base64.getEncoder().encodeToString(value) + suffix);
+            };
+
+            for (int pairIndex = 0; pairIndex < 4; pairIndex++) {
+                learned.learnMasks(generator.get(), generator.get());
+            }
+
+            assertThat(Stream.generate(generator).limit(20).flatMap(Observation::streamCalls))
+                    .map(Call::callName)
+                    .containsOnly("store.put.blobs._" + suffix.replace('/', '.'));
+        }
+    }
+
     @Test
-    @ExpectedFailure
-    void base64ValuesWithSlashesInAPathGetOneName() {
-        String name = "store.put.blobs.q83vEjRWeJCrze8SNFZ4kA==";
-        String nameWithSlash = "store.put.blobs.3q2x7wAR.kRVZneImaq7zA==";
+    void slashesBesideABase64ValueStaySeparators() {
+        ServiceNaming naming = createNaming(names);
+        names.learnMasks(
+                createCallRun(naming, "/blobs/q83vEjRWeJCrze8SNFZ4kA=="),
+                createCallRun(naming, "/blobs/ASNFZ4mrze8BI0VniavN7w=="));
+        names.learnMasks(
+                createCallRun(naming, "/pairs/q83vEjRWeJC/ze8SNFZ4"),
+                createCallRun(naming, "/pairs/A7NfZ4mrze8/I0VniavN"));
 
-        names.learnMasks(createRun(name), createRun("store.put.blobs.ASNFZ4mrze8BI0VniavN7w=="));
-        names.learnMasks(createRun(name), createRun(nameWithSlash));
-
-        assertThat(names.applyMasks(nameWithSlash)).isEqualTo(names.applyMasks(name));
+        assertThat(Stream.of(
+                                "/blobs/3q2x7wAR/kRVZneImaq7zA==",
+                                "/blobs/3q2x7wAR/kRVZneImaq7zA==/meta",
+                                "/blobs/statistics/by/region/eu1",
+                                "/pairs/3q2x7wARkRV/neImaq7z")
+                        .map(target -> naming.formatCallName("PUT", target, new byte[0])))
+                .containsExactly(
+                        "store.put.blobs._",
+                        "store.put.blobs.3q2x7wAR-kRVZneImaq7zA==.meta",
+                        "store.put.blobs.statistics.by.region.eu1",
+                        "store.put.pairs._._");
     }
 
     @Test
@@ -108,6 +148,20 @@ class CallNamesTest {
         String text = now.getEpochSecond() + ".25 " + now.toEpochMilli() + " 1234567890 2001-02-03";
 
         assertThat(VaryingText.maskText(text)).isEqualTo("_ _ 1234567890 2001-02-03");
+    }
+
+    private static ServiceNaming createNaming(CallNames callNames) {
+        ProxyRules rules = new ProxyRules(Protocol.HTTP, false, List.of(), List.of());
+        Service service =
+                new Service("store", List.of(), null, new Readiness(PortUse.REQUIRED, null), false, null, rules);
+        return new ServiceNaming(service, "store.0", rules, false, callNames);
+    }
+
+    private static Observation createCallRun(ServiceNaming naming, String target) {
+        String name = naming.formatCallName("PUT", target, new byte[0]);
+        Call call = new Call(
+                name + "@1", name, "store.0", "front.0", "200", "200", 0, 0, 0, target + " ", "", 0, List.of());
+        return Observations.createRun(true, FaultSet.EMPTY, List.of(call));
     }
 
     private static Observation createRun(String... callNames) {

@@ -45,11 +45,22 @@ class UnknownSenderTest {
     /** The request was still waiting for its lookup when its connection closed. */
     @ParameterizedTest
     @CsvSource({"orders.0, false", "store.0, true"})
-    void requestOnAClosedConnectionOpensAGapUnlessItsCalleeHasCrashed(String callee, boolean hasGap)
-            throws IOException {
+    void requestOnAClosedConnectionVoidsThreeRunsAndThenOpensAGapUnlessItsCalleeHasCrashed(
+            String callee, boolean hasGap) throws Exception {
         fixture.startInstance("orders.0", Protocol.HTTP);
         fixture.startInstance("store.0", Protocol.HTTP);
-        fixture.beginRun("crash:orders.0");
+        for (int runCount = 1; runCount <= 4; runCount++) {
+            fixture.beginRun("crash:orders.0");
+            sendOnClosedConnection(callee);
+            sendOnClosedConnection(callee);
+            fixture.endRun();
+
+            assertThat(fixture.traffic.countVoidRuns()).isEqualTo(hasGap ? Math.min(runCount, 3) : 0);
+            assertThat(fixture.traffic.listGaps(List.of())).hasSize(hasGap && runCount == 4 ? 1 : 0);
+        }
+    }
+
+    private void sendOnClosedConnection(String callee) {
         Route route = fixture.registry.getInstances().stream()
                 .map(proxy -> proxy.route)
                 .filter(other -> other.instance().equals(callee))
@@ -69,8 +80,6 @@ class UnknownSenderTest {
         } finally {
             eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
         }
-
-        assertThat(fixture.traffic.listGaps(List.of())).hasSize(hasGap ? 1 : 0);
     }
 
     @Test
