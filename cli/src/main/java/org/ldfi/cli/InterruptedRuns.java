@@ -117,14 +117,23 @@ public final class InterruptedRuns {
         }
     }
 
-    /** Returns the cluster of {@code run}, which wrote to {@code path}. */
+    /** Returns the cluster of {@code run}, which wrote to {@code path}. The author of a received directory must not supply its addresses. */
     private static Path getClusterDirectory(UnfinishedRun run, Path path) {
         return Optional.ofNullable(run.clusterDirectory())
                 .map(Path::of)
-                .filter(Files::isDirectory)
+                .filter(directory ->
+                        directory.isAbsolute() && Files.isDirectory(directory) && !isInside(directory, path))
                 .orElseThrow(() -> new InputException(path
                         + ": its last run has not finished, and the results are on a cluster whose directory is not on this machine;"
                         + " fetch them with 'ldfi export', or repeat the 'ldfi run' command"));
+    }
+
+    private static boolean isInside(Path directory, Path parent) {
+        try {
+            return directory.toRealPath().startsWith(parent.toRealPath());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Exports each part whose stored result is not final. Returns nothing if {@code log} lacks the campaign. */

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.files.SyncedFiles;
 import org.ldfi.report.store.PartsDirectory;
+import org.ldfi.report.store.UnfinishedRun;
 
 /** A command that reads an output directory runs nothing and changes nothing outside it, whatever the directory holds. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -106,6 +107,16 @@ class ReceivedDirectoryTest {
         }
 
         assertThat(runReadingCommands(received)).anyMatch(result -> result.exitCode() == ExitCode.BAD_INPUT);
+    }
+
+    @Test
+    void clusterInsideTheDirectoryIsNotOpened() throws IOException {
+        Path received = runCampaign("received", UNDIVIDED_MESH);
+        UnfinishedRun.ofCluster(Files.createDirectory(received.resolve("cluster")))
+                .write(received);
+
+        assertThat(runLdfi("show", received).assertExitCode(ExitCode.BAD_INPUT).err())
+                .contains("fetch them with 'ldfi export'");
     }
 
     @Test

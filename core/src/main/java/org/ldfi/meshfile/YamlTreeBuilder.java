@@ -26,19 +26,25 @@ import org.snakeyaml.engine.v2.scanner.StreamReader;
 public final class YamlTreeBuilder {
     static final int MAX_NESTING_DEPTH = 100;
     static final int MAX_EXPANDED_NODES = 4_000_000;
+    static final int MAX_EXPANDED_CHARACTERS = 100_000_000;
     private static final String MERGE_KEY = "<<";
 
     private final Parser parser;
     private final String sourceName;
     private final int firstLine;
-    private final Map<String, YamlNode> anchors = new HashMap<>();
+    private final Map<String, Anchor> anchors = new HashMap<>();
     /** The values read so far, without keys and with aliases expanded. */
     private long valueCount;
+
+    /** The characters of the keys and scalars read so far, with aliases expanded. */
+    private long characterCount;
 
     /** Whether collections get their elements. Without them, a pass only checks the limits. */
     private final boolean keepsElements;
 
     private boolean allowsDuplicateKeys;
+
+    private record Anchor(YamlNode node, long characterCount) {}
 
     private YamlTreeBuilder(Parser parser, String sourceName, int firstLine, boolean keepsElements) {
         this.keepsElements = keepsElements;
@@ -169,30 +175,39 @@ public final class YamlTreeBuilder {
             throw leaf.createError(label + " holds an escape for an unpaired UTF-16 surrogate");
         }
         if (event instanceof AliasEvent alias) {
-            YamlNode anchored = anchors.get(alias.getAlias().getValue());
-            if (anchored == null) {
+            Anchor anchor = anchors.get(alias.getAlias().getValue());
+            if (anchor == null) {
                 throw leaf.createError("alias *" + alias.getAlias().getValue() + " has no anchor that ends before it");
             }
-            checkDepth(leaf, depth + anchored.height());
-            countValues(leaf, anchored.expandedSize());
-            return anchored;
+            checkDepth(leaf, depth + anchor.node().height());
+            countValues(leaf, anchor.node().expandedSize(), anchor.characterCount());
+            return anchor.node();
         }
         checkDepth(leaf, depth);
-        countValues(leaf, 1);
+        long firstCharacterCount = characterCount;
+        countValues(leaf, 1, text.length());
         YamlNode node = switch (event.getEventId()) {
             case SequenceStart -> readSequence(leaf, depth);
             case MappingStart -> readMapping(leaf, depth);
             default -> leaf;
         };
-        ((NodeEvent) event).getAnchor().ifPresent(anchor -> anchors.put(anchor.getValue(), node));
+        ((NodeEvent) event)
+                .getAnchor()
+                .ifPresent(anchor ->
+                        anchors.put(anchor.getValue(), new Anchor(node, characterCount - firstCharacterCount)));
         return node;
     }
 
-    private void countValues(YamlNode position, long count) {
+    private void countValues(YamlNode position, long count, long length) {
         valueCount += count;
+        characterCount += length;
         if (valueCount > MAX_EXPANDED_NODES) {
             throw position.createError(
                     "the file exceeds the limit of " + MAX_EXPANDED_NODES + " values, aliases expanded");
+        }
+        if (characterCount > MAX_EXPANDED_CHARACTERS) {
+            throw position.createError(
+                    "the file exceeds the limit of " + MAX_EXPANDED_CHARACTERS + " characters, aliases expanded");
         }
     }
 

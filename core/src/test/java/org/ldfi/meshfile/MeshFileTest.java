@@ -136,6 +136,9 @@ class MeshFileTest {
                 "a0: &a0 x\n" + joinLines(64, index -> "a%d: &a%1$d [*a%d, *a%2$d]".formatted(index + 1, index)),
                 "exceeds the limit of 4000000 values");
         assertRefused(
+                "a: &a {key: " + "x".repeat(1_000_000) + "}\nb:\n" + "- *a\n".repeat(200),
+                "m.yaml:101: the file exceeds the limit of 100000000 characters");
+        assertRefused(
                 header + joinLines(60, index -> twoCalls.formatted(index, index + 1)) + "  s60: {endpoints: {get: {}}}",
                 "the call tree exceeds the limit of 250000 steps");
         assertRefused(

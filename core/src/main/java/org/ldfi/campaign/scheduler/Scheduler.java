@@ -155,6 +155,9 @@ final class Scheduler {
 
     CompletableFuture<LeaveReply> acceptLeave(LeaveRequest request) {
         WorkerIdentity worker = request.getWorker();
+        if (worker.getWorkerId().isEmpty()) {
+            throw new InputException("a worker that leaves needs an id");
+        }
         Command.Builder command = Command.newBuilder()
                 .setWorkerChange(WorkerRecord.newBuilder()
                         .setWorker(worker)
