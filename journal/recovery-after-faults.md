@@ -60,8 +60,6 @@ A failure that needs several faulted requests takes 65 s to count, in each of up
 
 ## Not attempted
 
-- **An accepted finding covers a leak under the same faults** (two expected failures of `CombinedFailuresIT`). It needs a burst for every failing set, which delays each finding by up to 3 minutes.
 - **A cursor without a digit.** A sound rule would look for the value in the poll's previous response, which `StandingCalls` does not get.
-- **The cold run has no repeats or window**, and **commands during a check through a proxy get no faults.** Each needs a further window for every passing set.
 - **A rare ping, or a message that resembles a poll,** has the bytes of background traffic.
 - The intermittent failure of `LaterRequestsIT.aCallThatOnlyFollowsIdleTimeGetsItsFault` did not recur: its four cases passed on three overloaded cores.

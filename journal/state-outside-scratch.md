@@ -28,6 +28,9 @@ against 190 s with the file in the scratch directory (one run each, on three bus
 **Open.**
 
 - A file that an earlier campaign wrote once, and that is only read now, is not seen. Nor is one in the home or temporary directory that only faults cause, or that is written once.
-- The deciding cold run is one first request, without repeats or a window for late work.
+  The first is inherent: no run can tell that file from a part of the deployment (`ColdStartIT.aFileThatOnlyAnEarlierCampaignWroteHidesNoDefect`). A file that the very first request writes once opens
+  the gap for that request's calls. One that only faults write needs every run in an overlay, which the table rejects.
+- The deciding cold run has no repeats, since each needs a restart. It first also lacked a window and a later request, and two defects passed that `ColdStartIT.aFileHidesNoDefectThatFollowsTheColdRun` now finds.
+  That costs one window for each passing set, unless all the files are logs.
 - Without overlays, a correct system that writes outside files gets a gap. A copy of the working directory was rejected on paper: a service that names its cache by an absolute path, or through a link,
   would still read the warm file, and pass. Moving the file aside would lose the user's data in a crash, and disturb other copies.

@@ -16,5 +16,14 @@ fixture now start from the first check, so load cannot reorder them. One window 
 
 **Cost.** One more restart and window for each set with a failed check, or `repeats` of them if a further failure shows.
 
-**Limit.** The window follows one run whose faults have ended. A further defect that needs several such runs, or that only a later request's check sees, stays behind the first finding.
-Several runs before the window would open correct circuit breakers. `anOutageThatNeedsTwoRunsWithAFailedCheckIsReported` and `anotherFailedCheckOfALaterRequestIsReported` are the expected failures.
+## Defects that need several runs, or that only a later check sees
+
+The window follows one run whose faults have ended, so a leak stayed behind the first finding. So did another violation of a later request.
+
+- After that window, `FurtherFailures` repeats a single fault for up to 29 requests or one window. An exit is a further failure, and so is an outage that outlasts 65 s, unless as many requests without faults cause it.
+  Before the window, those requests would open correct breakers. The 3 minutes of a passing set's burst would delay each finding too long, so a slow leak may still stay hidden.
+- The check of the later request counts if its reason differs from the one that the first run's check gives at the same moment. A check of global state gives both the same.
+- The experiment that confirms a finding no longer repeats a window that has shown nothing, which pays for the burst.
+
+The tests are `HiddenFailureSimulationTest.aLeakUnderTheFaultsOfAFailingSetIsPartOfItsReason`, `aQuotaIsNoLeakUnderTheFaultsOfAFailingSet` and `CombinedFailuresIT.anotherFailedCheckOfALaterRequestIsReported`.
+The first replaces an expected failure on real processes, which passed too, but took 346 s on busy cores.

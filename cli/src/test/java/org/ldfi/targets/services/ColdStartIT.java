@@ -13,6 +13,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
+import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
@@ -43,6 +47,30 @@ class ColdStartIT extends CampaignTestBase {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"snapshot_file, 0, false", "snapshot_file --exit, 2000, false", "snapshot_file --fixed, 200, true"})
+    void aFileHidesNoDefectThatFollowsTheColdRun(String role, int windowMs, boolean passes) throws Exception {
+        try (ServiceEnvironment environment = createEnvironment(role, "", windowMs)) {
+            Evidence evidence = new HttpTarget(environment).run(STORE_ERROR);
+
+            assertThat(Boolean.TRUE.equals(evidence.passed())).isEqualTo(passes);
+            assertThat(evidence.notes().flakiness()).isNull();
+            assertThat(environment.pool.getOutsideFiles().isHiddenAtEveryStart())
+                    .isNotEqualTo(passes);
+        }
+    }
+
+    /** No run writes the file, so it looks like a part of the deployment. */
+    @Test
+    @ExpectedFailure
+    void aFileThatOnlyAnEarlierCampaignWroteHidesNoDefect() throws Exception {
+        Files.createFile(Files.createDirectory(directory.resolve("system")).resolve("items"));
+
+        try (ServiceEnvironment environment = createEnvironment("write_once_cache", "")) {
+            assertThat(new HttpTarget(environment).run(STORE_ERROR).passed()).isFalse();
+        }
+    }
+
     @Test
     void aCorrectSystemWithALedgerASeededFileAndASocketPasses() throws Exception {
         Path seededFile = Files.writeString(
@@ -70,10 +98,14 @@ class ColdStartIT extends CampaignTestBase {
     }
 
     private ServiceEnvironment createEnvironment(String frontRole, String commands) throws Exception {
+        return createEnvironment(frontRole, commands, 0);
+    }
+
+    private ServiceEnvironment createEnvironment(String frontRole, String commands, int windowMs) throws Exception {
         Path file = writeServices(
                 formatVerdictService("front", frontRole).replace("exec ", "LDFI_SCRATCH_DIRECTORY=. exec ")
                         + formatService("store", "leaf", 1) + "repeats: 1\n" + commands);
-        String text = Files.readString(file).replace("late_window_ms: 2000", "late_window_ms: 0");
+        String text = Files.readString(file).replace("late_window_ms: 2000", "late_window_ms: " + windowMs);
         return new ServiceEnvironment(ServicesReader.parse(text, "services.yaml", file.getParent()));
     }
 }

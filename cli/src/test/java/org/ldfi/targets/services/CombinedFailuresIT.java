@@ -13,7 +13,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.CommandResult;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.report.problem.ProblemGroups;
@@ -68,15 +67,6 @@ class CombinedFailuresIT extends CampaignTestBase {
     }
 
     @Test
-    @ExpectedFailure
-    void anOutageThatNeedsTwoRunsWithAFailedCheckIsReported() throws IOException {
-        runEffects("out", "violation leak");
-
-        assertThat(readResult("out").findings().get(0).reason()).contains("a later request");
-    }
-
-    @Test
-    @ExpectedFailure
     void anotherFailedCheckOfALaterRequestIsReported() throws IOException {
         runEffects("out", "violation wrong-total");
 

@@ -101,7 +101,7 @@ class CrashedInstanceIT {
                 file,
                 "--max-faults=1",
                 "--include=" + fault,
-                "--max-duration=4m",
+                "--max-duration=10m",
                 "--output",
                 directory.resolve("out"));
     }

@@ -2,7 +2,6 @@ package org.ldfi.targets.services;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,11 +11,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,13 +27,7 @@ import org.ldfi.targets.services.SimulatedCampaign.CampaignResult;
 
 /** As {@link JudgeSimulationTest}, for what follows a fault. Thresholds, pool sizes, timeouts and lifetimes vary with the seed. */
 @Execution(ExecutionMode.CONCURRENT)
-class RecoverySimulationTest {
-    private static final Duration WINDOW = Duration.ofSeconds(10);
-    private static final String RESET = "reset: '$SIMULATED'\n";
-
-    @TempDir
-    private Path directory;
-
+class RecoverySimulationTest extends SimulationTestBase {
     static LongStream generateSeeds() {
         long firstSeed = Long.getLong("fuzz.seed", 0);
         return LongStream.range(firstSeed, firstSeed + 2 * Defect.values().length * Long.getLong("fuzz.scale", 1));
@@ -261,27 +252,15 @@ class RecoverySimulationTest {
     private CampaignResult runMarkDownCampaign(int replicaCount, int windowSeconds, IntPredicate fails)
             throws TargetException {
         SystemSpec spec = createSpec(replicaCount, Duration.ofSeconds(windowSeconds));
-        return runCampaign(spec, "", system -> new SimulatedFront(system, spec) {
-            private int missedCount;
-            private int fallbackCount;
-
-            {
-                checkHealth();
-            }
-
-            private void checkHealth() {
-                scheduleTask(Duration.ofMillis(300), () -> {
-                    missedCount = system.sendCall("store.0", "/health", null) == OK ? 0 : missedCount + 1;
-                    checkHealth();
-                });
-            }
-
+        return runCampaign(spec, "", system -> new MarkDownFront(system, spec) {
             @Override
             int handleOrder(String orderId, String context) {
-                if (missedCount < 5 || system.sendCall("store.0", "/health", null) == OK) {
-                    missedCount = 0;
+                if (isMarkedDown()) {
+                    checkHealth();
+                }
+                if (!isMarkedDown()) {
                     system.sendCall("store.0", "/item", context);
-                } else if (fails.test(++fallbackCount)) {
+                } else if (fails.test(++markedDownCount)) {
                     return ERROR;
                 } else {
                     system.sendCall(replicaCount == 1 ? "backup.0" : "store.1", "/item", context);
@@ -523,51 +502,5 @@ class RecoverySimulationTest {
                 false);
         String settings = defect == Defect.STUCK_LOCK || random.nextInt(3) == 0 ? RESET : "";
         return runCampaign(spec, settings, system -> new RecoveringFront(system, spec, defect));
-    }
-
-    private static SystemSpec createSpec(boolean isDefective, int threshold, Duration window) {
-        return new SystemSpec(
-                1,
-                SystemSpec.Behavior.NO_FALLBACK,
-                isDefective,
-                threshold,
-                window,
-                window,
-                Duration.ofSeconds(1),
-                0,
-                false,
-                false);
-    }
-
-    private static SystemSpec createSpec(int replicaCount, Duration window) {
-        return new SystemSpec(
-                1,
-                replicaCount == 1 ? SystemSpec.Behavior.NO_FALLBACK : SystemSpec.Behavior.NO_FAILOVER,
-                false,
-                1,
-                window,
-                window,
-                Duration.ofSeconds(1),
-                0,
-                false,
-                false);
-    }
-
-    /** The status 503 is accepted under faults. */
-    private CampaignResult runCampaign(
-            SystemSpec spec, String settings, Function<SimulatedSystem, SimulatedFront> frontFactory)
-            throws TargetException {
-        SimulatedSystem system = new SimulatedSystem(spec, directory);
-        system.frontFactory = (owner, unused) -> frontFactory.apply(owner);
-        return SimulatedCampaign.runCampaign(
-                spec.formatServicesFile().replace("expect: {", "expect: {status: [200, 503], ") + settings,
-                system,
-                directory);
-    }
-
-    private static void assertPass(CampaignResult result) {
-        assertThat(result.failuresByFault()).isEmpty();
-        assertThat(result.flakinessByFault()).isEmpty();
-        assertThat(result.gapMessages()).isEmpty();
     }
 }

@@ -47,6 +47,9 @@ final class SimulatedSystem implements ServiceHost, ServiceProcesses, SimulatedP
     /** How often {@code store.0} has started. */
     int storeStartCount;
 
+    /** How often {@code store.0} has ended without its shutdown. */
+    int storeKillCount;
+
     long resetNanos;
     /** The status of the response that the latest check has got. */
     int checkedStatus;
@@ -129,7 +132,10 @@ final class SimulatedSystem implements ServiceHost, ServiceProcesses, SimulatedP
     }
 
     @Override
-    public void killInstances(Collection<Instance> instances) {}
+    public void killInstances(Collection<Instance> instances) {
+        storeKillCount +=
+                instances.stream().anyMatch(instance -> instance.name().equals(STORE)) ? 1 : 0;
+    }
 
     @Override
     public void repeatFinishedStart() {}

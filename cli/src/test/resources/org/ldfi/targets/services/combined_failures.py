@@ -12,7 +12,6 @@ from urllib.request import Request, urlopen
 HAS_OUTAGE = threading.Event()
 HAS_SESSION = threading.Event()
 HAS_WRONG_TOTAL = threading.Event()
-SPARE_CONNECTIONS = threading.Semaphore(1)
 LATE_WORK_DELAY_S = 0.5
 TIMERS_BY_FILE: dict[Path, threading.Timer] = {}
 
@@ -34,9 +33,6 @@ def apply_effects(effects: list[str], violation_file: Path) -> None:
             call_store("/audit", {})
         elif effect == "outage":
             HAS_OUTAGE.set()
-        elif effect == "leak":
-            if not SPARE_CONNECTIONS.acquire(blocking=False):
-                HAS_OUTAGE.set()
         elif effect == "wrong-total":
             HAS_WRONG_TOTAL.set()
         elif effect == "violation":

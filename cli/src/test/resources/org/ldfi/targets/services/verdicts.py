@@ -8,7 +8,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from systems import STORE_URLS, Handler, Request, call, counter, increment_key, server, state
+from systems import IS_FIXED, STORE_URLS, Handler, Request, call, counter, increment_key, server, state
 
 SCRATCH_DIRECTORY = Path(os.environ["LDFI_SCRATCH_DIRECTORY"])
 LATE_SECONDS = 2 if "--slow" in sys.argv else 0.7
@@ -198,6 +198,20 @@ def serve_log_file_cache(request: Request) -> int:
     if call_store(request):
         (SCRATCH_DIRECTORY / "items.log").touch()
     return 200 if (SCRATCH_DIRECTORY / "items.log").exists() else 500
+
+
+def serve_snapshot_file(request: Request) -> int:
+    """Saves each answer of the store. A failed call without that file fails the next request or, with `--exit`, ends the process later."""
+    snapshot_file = SCRATCH_DIRECTORY / "snapshot"
+    if state.pop("lacks_snapshot", False):
+        return 500
+    if call_store(request):
+        snapshot_file.write_text(request.query)
+    elif not snapshot_file.exists() and "--exit" in sys.argv:
+        threading.Timer(LATE_SECONDS, os._exit, [1]).start()
+    elif not snapshot_file.exists():
+        state["lacks_snapshot"] = not IS_FIXED
+    return 200
 
 
 def serve_write_once_cache(request: Request) -> int:

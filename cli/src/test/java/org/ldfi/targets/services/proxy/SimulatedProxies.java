@@ -8,7 +8,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -27,7 +26,7 @@ public final class SimulatedProxies implements Proxies {
     private final VirtualTime time;
     private final Servers servers;
     private final Map<String, Route> routesByInstance = new HashMap<>();
-    private final Set<String> untracedCallNames = new HashSet<>();
+    private final Map<String, Integer> untracedCountsByName = new HashMap<>();
 
     /** The processes behind the proxies. */
     public interface Servers {
@@ -77,7 +76,7 @@ public final class SimulatedProxies implements Proxies {
         }
         Decision decision = registry.decideRequest(routesByInstance.get(instance), null, request, new byte[0]);
         if (decision.untracedName() != null) {
-            untracedCallNames.add(decision.untracedName());
+            untracedCountsByName.merge(decision.untracedName(), 1, Integer::sum);
         }
         Injection.Action action = decision.injection().action();
         int status = action.isForwarded()
@@ -124,10 +123,10 @@ public final class SimulatedProxies implements Proxies {
     }
 
     @Override
-    public Set<String> pollUntracedCalls() {
-        Set<String> names = Set.copyOf(untracedCallNames);
-        untracedCallNames.clear();
-        return names;
+    public Map<String, Integer> pollUntracedCalls() {
+        Map<String, Integer> countsByName = Map.copyOf(untracedCountsByName);
+        untracedCountsByName.clear();
+        return countsByName;
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.ldfi.targets.services.judge;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -115,7 +116,14 @@ final class ColdStartCheck {
         try {
             return unavailableReason == null
                     && environment.withLease(LeaseKind.EXCLUSIVE, Priority.REPEAT, lease -> {
-                        boolean result = work.perform(lease);
+                        boolean result;
+                        try {
+                            result = work.perform(lease);
+                        } finally {
+                            if (lease.sandbox().getProcesses().hasOverlay()) {
+                                lease.sandbox().markUnhealthy();
+                            }
+                        }
                         // Idle services must not stay in an overlay, where other programs do not see their locks.
                         lease.sandbox().restartSystem();
                         return result;
@@ -146,7 +154,34 @@ final class ColdStartCheck {
         RunResult result = executeColdRun(attempt, lease, attempt.experiment().faults(), paths);
         return result == null
                 || !awaitPass(attempt, result)
-                || !callKeys.containsAll(result.run().collectDistinctCalls().keySet());
+                || !callKeys.containsAll(result.run().collectDistinctCalls().keySet())
+                || failsAfterRun(attempt, lease, result, paths);
+    }
+
+    /** Returns whether the late work of the cold {@code result} fails, or the next request does. A log seldom feeds late work, so it gets no window. */
+    private boolean failsAfterRun(ExperimentAttempt attempt, Lease lease, RunResult result, Set<Path> hiddenPaths)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        if (attempt.experiment().faults().size() == 0) {
+            return false;
+        }
+        Duration window = hiddenPaths.stream().allMatch(FileScan::isLog)
+                ? Duration.ZERO
+                : environment.file.timing().lateWindow();
+        attempt.awaitTime(window);
+        try {
+            return lease.sandbox().reportProcessFailure() != null
+                    || !environment
+                            .untraced
+                            .removeBackgroundCalls(lease.sandbox().pollIdleCalls())
+                            .isEmpty()
+                    || (!environment.getProfile().mayHaveExpiredCheck(attempt.experiment(), window)
+                            && environment.executor.checks.runCheck(result.check()) != null)
+                    || !awaitPass(attempt, environment.executeRun(attempt, lease, FaultSet.EMPTY, RunMode.PROBING));
+        } catch (InputException e) {
+            LOGGER.debug("the second request does not work without {}: {}", hiddenPaths, e.getMessage());
+            attempt.checkCurrent();
+            return true;
+        }
     }
 
     /** Finds the files without which a request fails with no fault, such as a seeded database. Returns whether it passes without the others. */
@@ -216,10 +251,6 @@ final class ColdStartCheck {
             LOGGER.debug("the system does not work without {}: {}", hiddenPaths, e.getMessage());
             attempt.checkCurrent();
             return null;
-        } finally {
-            if (lease.sandbox().getProcesses().hasOverlay()) {
-                lease.sandbox().markUnhealthy();
-            }
         }
     }
 

@@ -194,8 +194,15 @@ public final class ExperimentJudge {
                 && earlier.failure().watch().attempt().isCurrent()
                 && environment.failures.countUnexplainedFailures(experiment) > 0) {
             LateWorkWatch.LateFailure repeated = lateWork.repeatFailure(earlier.failure());
-            return buildAnswer(
-                    attempt, baseline, earlier.runs(), acceptLateFailure(attempt, baseline, earlier.runs(), repeated));
+            // No window follows a test of the recovery, so late work meets it only by chance. The windows then decide.
+            if (repeated.decision().isFailure()
+                    || !RecoveryCheck.accepts(repeated.watch().mode())) {
+                return buildAnswer(
+                        attempt,
+                        baseline,
+                        earlier.runs(),
+                        acceptLateFailure(attempt, baseline, earlier.runs(), repeated));
+            }
         }
         Runs runs = runExperiment(
                         attempt, baseline, Collections.min(List.of(attempt.getPriority(), Priority.FIRST_RUN)))

@@ -53,10 +53,20 @@ record FailedResponseWatch(
     /** Returns {@code decision}, or the further failure that follows its failed response or check in {@code repeats} windows. */
     Decision refineDecision(Decision decision) throws TargetException, IOException, InterruptedException {
         int phase = decision.sample().phase();
+        List<Object> key = List.of(attempt.cache().version, attempt.settleVersion(), attempt.experiment());
+        Failure failure = decision.isFailure() ? decision.sample().run().failure() : null;
+        Failure earlierFailure = lateWork.soleFailuresByAttempt.remove(key);
+        if (failure != null && failure.equals(earlierFailure)) {
+            return decision;
+        }
         Decision further = !needsWatch(decision, Results.FAIL, OutcomeCheck.NO_RESPONSE)
                 ? null
                 : repeatWindow(phase, (lease, isWholeSystem) -> findFurtherFailure(lease, phase, isWholeSystem));
-        return combineFailures(Objects.requireNonNullElse(further, decision), RunMode.JUDGED);
+        Decision combined = combineFailures(Objects.requireNonNullElse(further, decision), RunMode.JUDGED);
+        if (failure != null && combined.equals(decision)) {
+            lateWork.soleFailuresByAttempt.put(key, failure);
+        }
+        return combined;
     }
 
     /** A failed check and a failure that skips the check hide each other. Returns {@code decision}, from a run of {@code mode}, with both. */
@@ -198,6 +208,9 @@ record FailedResponseWatch(
         Observation failedRun = executor.executeScenario(
                         scenario.appendSteps(new Step.SendLater(RunMode.JUDGED), new Step.SendOthers(RunMode.JUDGED)))
                 .attributeFailure(run);
+        if (failedRun == null) {
+            failedRun = new FurtherFailures(attempt, executor, lease).findFailureAfterBurst(run);
+        }
         return failedRun == null ? null : addResponse(failedRun, run);
     }
 
@@ -220,13 +233,19 @@ record FailedResponseWatch(
         if (!lease.sandbox().isHealthy()) {
             return null;
         }
-        return executor.executeSteps(
+        Observation failedRun = executor.executeSteps(
                         new Step.Wait(environment.file.timing().lateWindow()),
                         // As within a run, a failed response takes precedence over a call without trace context.
                         new Step.Inspect(!run.isFinalFailure()),
-                        new Step.SendLater(RunMode.CHECK_IGNORED),
-                        new Step.SendOthers(RunMode.CHECK_IGNORED))
+                        new Step.SendLater(RunMode.CHECK_IGNORED))
                 .attributeFailure(run);
+        FurtherFailures further = new FurtherFailures(attempt, executor, lease);
+        failedRun = failedRun == null ? further.findOtherViolation(run) : failedRun;
+        if (failedRun == null) {
+            failedRun = executor.executeSteps(new Step.SendOthers(RunMode.CHECK_IGNORED))
+                    .attributeFailure(run);
+        }
+        return failedRun == null && mode == RunMode.JUDGED ? further.findFailureAfterBurst(run) : failedRun;
     }
 
     /** The experiment is known to fail, so a judged run need not await the repair of its check. */

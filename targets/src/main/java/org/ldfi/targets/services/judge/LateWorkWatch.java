@@ -66,6 +66,9 @@ final class LateWorkWatch {
 
     final DelayedRuns delayedRuns = new DelayedRuns();
 
+    /** The failures that no further one has followed. The search confirms each by a second experiment, which needs no {@link FailedResponseWatch} again. */
+    final Map<List<Object>, Failure> soleFailuresByAttempt = new ConcurrentHashMap<>();
+
     private final ServiceEnvironment environment;
     private final QuiescenceQueue queue;
     private final RecoveryWatches recoveryWatches;
@@ -140,10 +143,13 @@ final class LateWorkWatch {
         boolean hasRepeatedWatch = !environment.file.timing().lateWindow().isZero()
                 && !listRepeatedWatches(attempt, plainWatches, QuiescenceCheck::hasQuickPass)
                         .isEmpty();
+        List<QuiescenceCheck> recoveries = recoveryWatches.listWatches(plainWatches, hasRepeatedWatch);
+        // The window after a restart may run beside the others.
+        List<QuiescenceCheck> restarts = recoveries.stream()
+                .filter(watch -> environment.pool.countUsableCopies() > 1 && CrashedInstances.needsWindow(watch))
+                .toList();
         LateFailure unrecovered = chooseFailure(
-                performWatches(attempt, recoveryWatches.listWatches(plainWatches, hasRepeatedWatch)),
-                RunMode.UNREPAIRED,
-                RunMode.BURST);
+                performWatches(attempt, removeWatches(recoveries, restarts)), RunMode.UNREPAIRED, RunMode.BURST);
         if (environment.file.timing().lateWindow().isZero()
                 || (unrecovered != null && unrecovered.decision().isFailure())) {
             return unrecovered;
@@ -168,9 +174,13 @@ final class LateWorkWatch {
         List<LateFailure> failures = performWatches(
                 attempt,
                 Stream.concat(
-                                earlyWatches.stream(),
+                                Stream.concat(earlyWatches.stream(), restarts.stream()),
                                 plainWatches.stream().flatMap(watch -> Collections.nCopies(runCount, watch).stream()))
                         .toList());
+        LateFailure restarted = chooseFailure(failures, RunMode.UNREPAIRED);
+        if (restarted != null && restarted.decision().isFailure()) {
+            return restarted;
+        }
         LateFailure late = chooseFailure(failures, RunMode.JUDGED);
         if (late != null && late.decision().isFailure()) {
             return late;
@@ -195,7 +205,7 @@ final class LateWorkWatch {
             environment.notices.add("[" + attempt.experiment().faults()
                     + "] failed for a request that was sent once its faults had lasted for late_window_ms");
         }
-        return Stream.of(lasting, late, unrecovered)
+        return Stream.of(lasting, late, unrecovered, restarted)
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
@@ -260,7 +270,7 @@ final class LateWorkWatch {
     private boolean canRepeatRequests(ExperimentAttempt attempt) {
         return attempt.experiment().faults().size() > 0
                 && DelayedRuns.hasOnlyInstanceFaults(attempt.experiment().faults())
-                && attempt.canRepeatUnderFaults();
+                && environment.file.repeatCount() > 1;
     }
 
     /**

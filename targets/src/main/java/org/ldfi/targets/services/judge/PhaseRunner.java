@@ -203,22 +203,9 @@ final class PhaseRunner {
         }
     }
 
-    /** Returns how {@code check} fails after later requests, which may have committed what its run left; or null. */
     private @Nullable Failure repeatCheck(Check check)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        if (!driver.hasRestartableState()
-                || !environment.file.usesRunId()
-                || environment.getProfile().hasLatestOnlyCheck(check.experiment())) {
-            return null;
-        }
-        Failure failure = environment.executor.checks.repeatCheck(attempt, check);
-        attempt.checkCurrent();
-        if (failure == null) {
-            return null;
-        }
-        environment.executor.crashRecovery.requireRestarts(lease.sandbox(), failure);
-        // An exit may be why the check has failed.
-        return Objects.requireNonNullElse(environment.executor.findUntracedFailure(lease, null, List.of()), failure);
+        return driver.hasRestartableState() ? executor.repeatCheckAfterRequests(check) : null;
     }
 
     /** Returns whether {@code decision} is a pass, or is flaky only by the failures of an earlier experiment. */

@@ -116,10 +116,11 @@ final class QuiescenceBatch {
 
     private boolean mayMaskLateCall(Member member) {
         return !member.watch().attempt().defersCheck()
-                && !environment
-                        .untraced
-                        .removeBackgroundCalls(member.check().listUnattributedCalls())
-                        .isEmpty();
+                && (member.check().hasUnattributedCommand()
+                        || !environment
+                                .untraced
+                                .removeBackgroundCalls(member.check().listUnattributedCalls())
+                                .isEmpty());
     }
 
     /** Returns false if the run has shown something that ends the group. */

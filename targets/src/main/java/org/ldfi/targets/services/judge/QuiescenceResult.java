@@ -32,7 +32,7 @@ sealed interface QuiescenceResult {
     /** The failure of {@code run} showed in one window of its group, and did not recur when the group was repeated. */
     record Unexplained(Observation run) implements QuiescenceResult {}
 
-    /** Nothing failed, but a call without trace context came during only some executions of the check, and so may be late work. */
+    /** Nothing failed, but a TCP command or a call without trace context came during only some executions of the check, and so may be late work. */
     record MaskedByCheck() implements QuiescenceResult {}
 
     /** The run was not like its passes. */

@@ -3,12 +3,15 @@ package org.ldfi.targets.services.judge;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,7 @@ import org.ldfi.model.TargetException;
 import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.services.checker.RepeatPolicy;
 import org.ldfi.targets.services.checker.RetryBudgets;
+import org.ldfi.targets.services.history.Call;
 import org.ldfi.targets.services.history.Failure;
 import org.ldfi.targets.services.history.FailureKind;
 import org.ldfi.targets.services.history.Observation;
@@ -57,6 +61,8 @@ final class RecoveryCheck {
     private final ScenarioExecutor executor;
     private final SandboxDriver driver;
     private boolean isIsolated;
+    /** Whether idle time has preceded the failure, so that its control must last as long. */
+    private boolean hasAwaitedFailure;
 
     /** Consecutive runs, of which only the last may have failed. The {@code endTimes} count from {@code startNanos}. */
     private record Series(List<RunResult> results, long startNanos, List<Duration> endTimes) {
@@ -135,6 +141,7 @@ final class RecoveryCheck {
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         Series series = sendSeries(isWholeSystem, null);
         isIsolated = driver.isIsolated();
+        hasAwaitedFailure = false;
         Observation lastRun = series.getLastRun();
         if (lastRun.failure() == null
                 && watch.mode() != RunMode.REPEATED
@@ -154,12 +161,22 @@ final class RecoveryCheck {
                     ? judgeSeries(true)
                     : new QuiescenceResult.Failed(lastRun.withFailure(startFailure), true, null);
         }
-        FailedRun failure = lastRun.failure() == null || isHarmlessIfTransient(series)
-                ? findFailureAfter(series, !restarted.isEmpty())
-                : new FailedRun(lastRun);
+        FailedRun failure;
+        if (!restarted.isEmpty()) {
+            Observation failedRun =
+                    crashed.findFailureAfterRestart(driver, series.results().get(0));
+            failure = failedRun == null ? null : new FailedRun(failedRun);
+            hasAwaitedFailure = crashed.hasAwaitedWindow();
+        } else {
+            failure = lastRun.failure() == null || isHarmlessIfTransient(series)
+                    ? findFailureAfter(series)
+                    : new FailedRun(lastRun);
+        }
         failure = failure == null ? findLostFallback(series) : failure;
         if (failure == null && lastRun.failure() == null) {
-            return acceptSeries(series);
+            Observation violation = crashed.confirmViolation(restarted);
+            isIsolated |= violation != null;
+            return violation == null ? acceptSeries(series) : new QuiescenceResult.Failed(violation, true, null);
         }
         if (failure != null && !isIsolated) {
             return new QuiescenceResult.Failed(failure.run(), true, null);
@@ -282,7 +299,7 @@ final class RecoveryCheck {
         executor.executeScenario(watch.createSetup(isWholeSystem, driver.hasRestartableState()));
         FaultSet faults = pacingSeries == null ? watch.getFaults() : FaultSet.EMPTY;
         Series series = new Series(new ArrayList<>(), environment.time.getNanos(), new ArrayList<>());
-        Observation run = driver.executeRun(faults, watch.mode());
+        Observation run = driver.executeRun(faults, hasSeparateRepeats() ? RunMode.DELAYED : watch.mode());
         series.results().addAll(driver.getLatestResult().earlierResults());
         while (true) {
             series.results().add(driver.getLatestResult());
@@ -291,7 +308,7 @@ final class RecoveryCheck {
                 awaitTime(series, pacingSeries.endTimes().get(series.endTimes().size()));
             }
             series.endTimes().add(environment.time.measureTimeSince(series.startNanos()));
-            if (run.failure() != null || watch.mode() != RunMode.BURST || !needsRun(series, pacingSeries)) {
+            if (run.failure() != null || !hasSeparateRuns() || !needsRun(series, pacingSeries)) {
                 return series;
             }
             run = driver.continueBurst(faults);
@@ -301,7 +318,7 @@ final class RecoveryCheck {
     /** Sends the requests with the faults of the watch to a new system, and goes on after they have begun to fail. */
     private List<Observation> sendSurvey()
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        if (watch.mode() == RunMode.REPEATED) {
+        if (!hasSeparateRuns()) {
             executor.executeScenario(watch.createSetup(true, driver.hasRestartableState()));
             Observation lastRun = driver.executeRun(watch.getFaults(), RunMode.SURVEYED);
             return Stream.concat(
@@ -320,6 +337,15 @@ final class RecoveryCheck {
         return runs;
     }
 
+    private boolean hasSeparateRuns() {
+        return watch.mode() == RunMode.BURST || hasSeparateRepeats();
+    }
+
+    /** {@code reset} may need the instance that is down, so the fault ends between the repeats. Most callers take longer to mark an instance up. */
+    private boolean hasSeparateRepeats() {
+        return watch.mode() == RunMode.REPEATED && !attempt.canRepeatUnderFaults();
+    }
+
     private boolean needsRun(Series series, @Nullable Series pacingSeries) {
         return pacingSeries != null
                 ? series.results().size() < pacingSeries.results().size()
@@ -335,7 +361,8 @@ final class RecoveryCheck {
 
     /** The repeats of a quick set have shown any leak, unless it needs hung connections. So a short window also shortens its burst. */
     private Duration getTimeLimit(Series series) {
-        return series.results().size() >= MIN_QUICK_BURST_LENGTH
+        return watch.mode() == RunMode.BURST
+                        && series.results().size() >= MIN_QUICK_BURST_LENGTH
                         && watch.passes().stream()
                                 .allMatch(pass -> RepeatPolicy.isQuick(pass)
                                         && !environment.executor.settler.hasUnclosedCall(pass))
@@ -347,17 +374,14 @@ final class RecoveryCheck {
         attempt.awaitTime(timeSinceStart.minus(environment.time.measureTimeSince(series.startNanos())));
     }
 
-    /** After {@code hasRestarted}, the checks of the earlier runs are not repeated, since a test double may have kept their records in memory. */
-    private @Nullable FailedRun findFailureAfter(Series series, boolean hasRestarted)
+    private @Nullable FailedRun findFailureAfter(Series series)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         Observation cause = series.listRuns().stream()
                 .max(Comparator.comparingInt(run -> run.firedFaults().size()))
                 .orElseThrow();
         Observation laterRun;
-        if (hasRestarted) {
-            laterRun = driver.findFailureAfterRestart();
-        } else if (watch.mode().repeatsRequest()) {
-            laterRun = driver.findUnrecoveredRequest(countRequiredPasses(series));
+        if (watch.mode().repeatsRequest()) {
+            laterRun = driver.findUnrecoveredRequest(RunMode.RECOVERING, countRequiredPasses(series));
             cause = cause.withoutDelays();
         } else {
             laterRun = driver.findFailingRequest(RunMode.RECOVERING, driver.closesConnections());
@@ -365,7 +389,49 @@ final class RecoveryCheck {
         if (laterRun != null) {
             return new FailedRun(cause.withLaterFailure(laterRun));
         }
-        return hasRestarted ? null : repeatChecks(series);
+        FailedRun failure = repeatChecks(series);
+        RunResult laterPass = driver.getFirstPolledPass();
+        Failure laterFailure = failure == null && laterPass != null ? repeatCheck(laterPass) : null;
+        if (laterPass != null && laterFailure != null) {
+            laterRun = laterPass.run().withFailure(laterFailure);
+        } else if (failure == null && watch.mode().repeatsRequest()) {
+            laterRun = awaitUsualCalls(series);
+        }
+        return laterRun == null ? failure : new FailedRun(cause.withLaterFailure(laterRun));
+    }
+
+    /** The requests so far may have passed by the fallback of an open breaker. Returns one that fails by the time that it has closed, or null. */
+    private @Nullable Observation awaitUsualCalls(Series series)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        Duration timeout = Collections.min(List.of(
+                driver.getRecoveryTimeout(),
+                environment.file.timing().lateWindow().multipliedBy(2)));
+        Duration elapsed = Duration.ZERO;
+        while (omitsUsualCall() && elapsed.compareTo(timeout) < 0 && countRequiredPasses(series) > 0) {
+            hasAwaitedFailure = true;
+            Duration interval = Collections.min(List.of(elapsed.dividedBy(2).plusSeconds(1), timeout.minus(elapsed)));
+            attempt.awaitTime(interval);
+            elapsed = elapsed.plus(interval);
+            Observation failedRun = driver.findUnrecoveredRequest(RunMode.RECOVERING, 1);
+            if (failedRun != null) {
+                return failedRun;
+            }
+        }
+        // A half-open breaker closes only after several successes.
+        return elapsed.isZero() || omitsUsualCall()
+                ? null
+                : driver.findUnrecoveredRequest(RunMode.RECOVERING, countRequiredPasses(series));
+    }
+
+    /** Returns whether the latest request lacks a call that each run of the baseline has. */
+    private boolean omitsUsualCall() {
+        Set<String> callNames = collectCallNames(watch.baseline().getFirstRun());
+        watch.baseline().runs().forEach(run -> callNames.retainAll(collectCallNames(run)));
+        return !collectCallNames(driver.getLatestResult().run()).containsAll(callNames);
+    }
+
+    private static Set<String> collectCallNames(Observation run) {
+        return run.streamCalls().map(Call::callName).collect(Collectors.toCollection(HashSet::new));
     }
 
     /** {@code series} may have broken only one worker or connection of many, above all if it has ended at its first failure. */
@@ -409,7 +475,8 @@ final class RecoveryCheck {
     private @Nullable FailedRun findControlFailure(Series pacingSeries, FailedRun seen)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         int requestCount = driver.getRequestCount();
-        Duration failureTime = driver.hasChangedFailure() && seen.getFailure().kind() == FailureKind.LATER_REQUEST
+        Duration failureTime = hasAwaitedFailure
+                        || (driver.hasChangedFailure() && seen.getFailure().kind() == FailureKind.LATER_REQUEST)
                 ? environment.time.measureTimeSince(pacingSeries.startNanos())
                 : seen.checkTime();
         for (int count = 1; ; count++) {
@@ -440,26 +507,22 @@ final class RecoveryCheck {
     /** The requests without faults may have committed what a run has left. The latest run comes first, since the state of others may have expired. */
     private @Nullable FailedRun repeatChecks(Series series)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        if (!environment.file.usesRunId() || environment.getProfile().hasLatestOnlyCheck(attempt.experiment())) {
-            return null;
-        }
         Duration checkTime = environment.time.measureTimeSince(series.startNanos());
         for (int laterRunCount = 0; laterRunCount < series.results().size(); laterRunCount++) {
             RunResult result = series.results().get(series.results().size() - 1 - laterRunCount);
-            Failure failure = result.run().failure() == null
-                            && !attempt.hasExpiredCheck(
-                                    watch.mode(), result.check().getAge())
-                    ? environment.executor.checks.repeatCheck(attempt, result.check())
-                    : null;
-            attempt.checkCurrent();
+            Failure failure = repeatCheck(result);
             if (failure != null) {
-                environment.executor.crashRecovery.requireRestarts(lease.sandbox(), failure);
-                // An exit may be why the check has failed.
-                Failure exit = environment.executor.findUntracedFailure(lease, null, List.of());
-                return new FailedRun(
-                        result.run().withFailure(Objects.requireNonNullElse(exit, failure)), laterRunCount, checkTime);
+                return new FailedRun(result.run().withFailure(failure), laterRunCount, checkTime);
             }
         }
         return null;
+    }
+
+    private @Nullable Failure repeatCheck(RunResult result)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        return result.run().failure() != null
+                        || attempt.hasExpiredCheck(watch.mode(), result.check().getAge())
+                ? null
+                : executor.repeatCheckAfterRequests(result.check());
     }
 }

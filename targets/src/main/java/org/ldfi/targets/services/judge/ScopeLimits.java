@@ -52,7 +52,7 @@ final class ScopeLimits {
         if (hasProxiedCheck) {
             addLimit(
                     "calls-during-check",
-                    "late TCP commands, late calls like its own, and the reads that it triggers, while expect.command runs through a proxy");
+                    "calls and commands that expect.command triggers, since it runs through a proxy and they look like its own");
         }
     }
 
@@ -86,7 +86,10 @@ final class ScopeLimits {
             if (DelayedRuns.hasInstanceFault(faults) && !attempt.canRepeatUnderFaults()) {
                 addLimit(
                         "rare-failures-after-mark-down",
-                        "rare failures once an instance is marked down: each state got one request for that. More need 'repeats' above 1, and requests that pass without 'reset'");
+                        "rare failures once an instance is marked down: "
+                                + (file.repeatCount() == 1
+                                        ? "with 'repeats: 1', each state got one request for that"
+                                        : "each request needs 'reset', during which the instance was up again"));
             }
         }
     }

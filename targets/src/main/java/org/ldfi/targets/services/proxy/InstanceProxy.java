@@ -58,7 +58,7 @@ final class InstanceProxy {
     /** How many open calls have preceded all requests, and may yet prove to be standing. */
     final AtomicInteger undecidedCallCount = new AtomicInteger();
     /** See {@link ProxyServer#pollUntracedCalls}. */
-    final Set<String> untracedCallNames = ConcurrentHashMap.newKeySet();
+    final Map<String, Integer> untracedCountsByName = new ConcurrentHashMap<>();
 
     final Map<String, PollReply> repliesByPoll = new HashMap<>();
 
@@ -297,9 +297,9 @@ final class InstanceProxy {
     }
 
     void recordUntracedCall(String callName) {
-        if (untracedCallNames.size() < Run.MAX_ATTEMPT_COUNT
+        if (untracedCountsByName.size() < Run.MAX_ATTEMPT_COUNT
                 && !route.naming().getTraffic().isStanding(callName)) {
-            untracedCallNames.add(callName);
+            untracedCountsByName.merge(callName, 1, Integer::sum);
         }
     }
 }

@@ -2,6 +2,7 @@ package org.ldfi.targets.services.proxy;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.Set;
 
 /** The proxies in front of the instances of one copy. They report each call to its {@link RunRegistry}. */
@@ -25,8 +26,8 @@ public interface Proxies extends AutoCloseable {
      */
     boolean closeStandingConnections(Set<String> restartableInstances);
 
-    /** Returns the names of the calls without trace context since the last poll, also if no run was active. */
-    Set<String> pollUntracedCalls();
+    /** Returns how many calls without trace context each name has had since the last poll, also if no run was active. */
+    Map<String, Integer> pollUntracedCalls();
 
     /** Returns whether a stall of the proxies may have delayed an event of {@code run}. A stall between events delays none. */
     boolean hasDelayedEvent(Run run);

@@ -8,7 +8,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,13 +76,15 @@ public final class ProxyServer implements Proxies {
     }
 
     @Override
-    public Set<String> pollUntracedCalls() {
-        Set<String> names = new HashSet<>();
+    public Map<String, Integer> pollUntracedCalls() {
+        Map<String, Integer> countsByName = new HashMap<>();
         for (InstanceProxy proxy : proxiesByInstance.values()) {
-            names.addAll(proxy.untracedCallNames);
-            proxy.untracedCallNames.removeAll(names);
+            for (String name : Set.copyOf(proxy.untracedCountsByName.keySet())) {
+                countsByName.merge(
+                        name, Objects.requireNonNullElse(proxy.untracedCountsByName.remove(name), 0), Integer::sum);
+            }
         }
-        return names;
+        return countsByName;
     }
 
     /** Returns whether the proxies have been held up since {@code startNanos}, a value of {@link System#nanoTime}. */

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -13,11 +14,13 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
+import org.ldfi.model.Results;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.services.checker.RepeatPolicy;
@@ -62,7 +65,7 @@ public final class CheckRunner {
      *
      * @param startNanos the value of {@link TimeSource#getNanos} when the request began
      * @param resetCount the executions of {@code reset} up to the run
-     * @param callNamesByExecution receives the calls without trace context that arrive during each execution of the command
+     * @param executions receives the traffic during each execution of the command
      */
     public record Check(
             Sandbox sandbox,
@@ -72,7 +75,7 @@ public final class CheckRunner {
             boolean isFirstRequest,
             long startNanos,
             int resetCount,
-            List<Set<String>> callNamesByExecution) {
+            List<Traffic> executions) {
         Check(
                 Sandbox sandbox,
                 Experiment experiment,
@@ -96,15 +99,30 @@ public final class CheckRunner {
             return sandbox.getTime().measureTimeSince(startNanos);
         }
 
-        /** Returns the calls that may be late work. Only one that came in each of several executions is known to be the command's own. */
+        /** Returns the calls that may be late work. Only one that came equally often in each of several executions is known to be the command's own. */
         public List<String> listUnattributedCalls() {
-            return callNamesByExecution.stream()
-                    .flatMap(Set::stream)
-                    .filter(name -> callNamesByExecution.size() == 1
-                            || !callNamesByExecution.stream().allMatch(names -> names.contains(name)))
+            return executions.stream()
+                    .flatMap(traffic -> traffic.callCountsByName().keySet().stream())
+                    .distinct()
+                    .filter(name ->
+                            mayBeLateWork(traffic -> traffic.callCountsByName().getOrDefault(name, 0)))
                     .toList();
         }
+
+        /** As {@link #listUnattributedCalls}, for the commands to TCP services. */
+        public boolean hasUnattributedCommand() {
+            return mayBeLateWork(Traffic::commandCount);
+        }
+
+        private boolean mayBeLateWork(ToLongFunction<Traffic> counter) {
+            LongSummaryStatistics counts =
+                    executions.stream().mapToLong(counter).summaryStatistics();
+            return counts.getMax() > (executions.size() == 1 ? 0 : counts.getMin());
+        }
     }
+
+    /** The calls without trace context, and the TCP commands, that have arrived during one execution of the command. */
+    public record Traffic(Map<String, Integer> callCountsByName, long commandCount) {}
 
     CheckRunner(OutcomeCheck outcomeCheck, Supplier<SystemProfile> profileSupplier) {
         this.profileSupplier = profileSupplier;
@@ -129,12 +147,11 @@ public final class CheckRunner {
             return null;
         }
         Experiment faultFree = check.experiment().withoutFaults();
-        long commandCount = check.sandbox().getRegistry().getOutsideCommandCount();
         Failure failure = runCommand(check, !Boolean.FALSE.equals(usesProxy));
         if (failure == null && check.isFirstRequest() && check.experiment().equals(faultFree)) {
             faultFreeResponses.put(faultFree, check.response());
             if (usesProxy == null) {
-                usesTcpProxy = check.sandbox().getRegistry().getOutsideCommandCount() > commandCount;
+                usesTcpProxy = sendsCommands(check);
                 usesProxy = usesTcpProxy || makesCalls(check);
             }
         }
@@ -202,6 +219,19 @@ public final class CheckRunner {
         return null;
     }
 
+    /**
+     * Returns whether the failed {@code result} has violated its check after a response that is accepted under faults. After a failed response,
+     * nothing has shown yet that the check reads only its own run.
+     */
+    public boolean hasViolation(RunResult result) throws IOException, InterruptedException {
+        Failure failure = Objects.requireNonNull(result.run().failure());
+        Response response = result.check().response();
+        return Results.CHECK_FAILED.equals(failure.result())
+                && outcomeCheck.checkStatus(response, true) == null
+                && outcomeCheck.checkBody(response) == null
+                && !(failure.isFinal() && failsForUnusedId(result.check(), response));
+    }
+
     /** Returns whether {@code check}, which has failed, may have counted other requests since the latest {@code reset}. */
     public boolean mayRelyOnReset(Check check) throws IOException, InterruptedException {
         return check.resetCount() > 0 && failsForUnusedId(check, check.response());
@@ -227,6 +257,14 @@ public final class CheckRunner {
                 != null;
     }
 
+    /** A rare poll may have arrived during the one execution of {@code check} so far, but not during a second one too. */
+    private boolean sendsCommands(Check check) throws IOException, InterruptedException {
+        if (check.executions().get(0).commandCount() > 0) {
+            runCommand(check, true);
+        }
+        return check.executions().stream().allMatch(traffic -> traffic.commandCount() > 0);
+    }
+
     private boolean makesCalls(Check check) throws IOException, InterruptedException {
         check.sandbox().pollIdleCalls();
         runCommand(check, false);
@@ -239,16 +277,19 @@ public final class CheckRunner {
             check.sandbox().getProxies().pollUntracedCalls();
             check.sandbox().beginRun();
         }
+        long earlierCommandCount = check.sandbox().getRegistry().getOutsideCommandCount();
         try {
             return outcomeCheck.runCommand(
                     check.sandbox().getProcesses(), check.experiment(), check.runId(), check.response());
         } finally {
             if (pausesIdleWatch) {
                 check.sandbox().endRun();
-                Set<String> callNames = check.sandbox().getProxies().pollUntracedCalls();
-                check.callNamesByExecution().add(callNames);
+                Map<String, Integer> counts = check.sandbox().getProxies().pollUntracedCalls();
+                check.executions()
+                        .add(new Traffic(
+                                counts, check.sandbox().getRegistry().getOutsideCommandCount() - earlierCommandCount));
                 if (check.experiment().faults().size() == 0) {
-                    callNames.stream().map(CheckRunner::removeNumbers).forEach(faultFreeCalls::add);
+                    counts.keySet().stream().map(CheckRunner::removeNumbers).forEach(faultFreeCalls::add);
                 }
             }
         }
@@ -263,7 +304,7 @@ public final class CheckRunner {
      * window has passed without it, so it is either the check's own call, or work of the request that waited for the check.
      */
     public void openTriggeredCallGaps(ExperimentAttempt attempt, Check check) throws IOException, InterruptedException {
-        if (check.callNamesByExecution().size() == 1) {
+        if (check.executions().size() == 1) {
             runCheck(check);
         }
         attempt.environment().untraced.removeBackgroundCalls(check.listUnattributedCalls()).stream()

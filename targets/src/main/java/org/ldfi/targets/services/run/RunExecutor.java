@@ -378,7 +378,8 @@ public final class RunExecutor {
                     sandbox.getRegistry().removeRun(run);
                     sandbox.endRun();
                     try {
-                        backgroundCommands.watchIdleCopy(sandbox, lateCall, window);
+                        // A job of each full minute meets most default windows, although its period is longer.
+                        backgroundCommands.watchIdleCopy(sandbox, lateCall, window.multipliedBy(2));
                     } finally {
                         sandbox.beginRun();
                     }

@@ -72,6 +72,7 @@ public final class SandboxDriver {
 
     private @Nullable Observation latestRun;
     private @Nullable RunResult latestResult;
+    private @Nullable RunResult firstPolledPass;
     private int requestCount;
 
     private boolean isIsolated;
@@ -462,11 +463,11 @@ public final class SandboxDriver {
                 this::mayBeReconnecting);
     }
 
-    /** As {@link #findFailingRequest}, after several requests with faults. A failure counts only if it outlasts any breaker that they have opened. */
-    public @Nullable Observation findUnrecoveredRequest(int passCount)
+    /** As {@link #findFailingRequest}, after several requests with faults. A failure counts only if it outlasts any breaker that they have opened, or violates the check. */
+    public @Nullable Observation findUnrecoveredRequest(RunMode mode, int passCount)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         return pollRequests(
-                RunMode.JUDGED,
+                mode,
                 passCount,
                 getRecoveryTimeout(),
                 false,
@@ -476,6 +477,11 @@ public final class SandboxDriver {
     /** Returns whether the requests of the latest test of a recovery failed in several ways. The wait, or those requests, may have caused the last. */
     public boolean hasChangedFailure() {
         return polledReasons.size() > 1;
+    }
+
+    /** Returns the first request of the latest test of a recovery that has passed with its check, or null. */
+    public @Nullable RunResult getFirstPolledPass() {
+        return firstPolledPass;
     }
 
     public Duration getRecoveryTimeout() {
@@ -498,6 +504,7 @@ public final class SandboxDriver {
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         long startNanos = environment.clock.getNanos();
         polledReasons.clear();
+        firstPolledPass = null;
         int requiredPassCount = Math.max(minPassCount, baseline.predecessors().size());
         // A check that counts what all runs have left needs the reset, so one further request gets both.
         boolean defersCheck =
@@ -510,12 +517,16 @@ public final class SandboxDriver {
                 run = executeRun(attempt, FaultSet.EMPTY, mode, comparesCalls);
             }
             if (run.failure() == null) {
+                firstPolledPass = firstPolledPass == null && !defersCheck ? latestResult : firstPolledPass;
                 passCount++;
                 continue;
             }
             environment.addFact(new ProfileFact.BrokenRequest());
             polledReasons.add(run.failure().reason());
-            if (!lease.sandbox().isHealthy() || !isTolerated.test(run)) {
+            // Only a recovering run tells its check the faults, under which that may accept an error.
+            if (!lease.sandbox().isHealthy()
+                    || (mode == RunMode.RECOVERING && environment.executor.checks.hasViolation(getLatestResult()))
+                    || !isTolerated.test(run)) {
                 return run;
             }
             if (++failureCount >= RepeatPolicy.MAJORITY_RUN_COUNT && elapsed.compareTo(timeout) >= 0) {

@@ -18,6 +18,7 @@ import org.ldfi.targets.services.history.History.EventKind;
 import org.ldfi.targets.services.history.Observation;
 import org.ldfi.targets.services.process.ExclusiveLeaseRequiredException;
 import org.ldfi.targets.services.process.SandboxPool.Lease;
+import org.ldfi.targets.services.run.CheckRunner.Check;
 import org.ldfi.targets.services.run.ExperimentAttempt;
 import org.ldfi.targets.services.run.RunMode;
 import org.ldfi.targets.services.run.RunResult;
@@ -93,7 +94,10 @@ public final class ScenarioExecutor {
         } else if (step instanceof Step.SendOthers send) {
             return sendOtherRequests(send.mode());
         } else if (step instanceof Step.AwaitRecovery) {
-            return addEvent(EventKind.LATER_REQUEST, driver.getRequestCount(), driver.findUnrecoveredRequest(1));
+            return addEvent(
+                    EventKind.LATER_REQUEST,
+                    driver.getRequestCount(),
+                    driver.findUnrecoveredRequest(RunMode.RECOVERING, 1));
         } else if (step instanceof Step.Inspect inspect) {
             return addInspection(findUntracedFailure(inspect.includesIdleCalls()));
         } else if (step instanceof Step.RepeatCheck repeat) {
@@ -192,6 +196,22 @@ public final class ScenarioExecutor {
             throws ExclusiveLeaseRequiredException, IOException, InterruptedException {
         return environment.executor.findUntracedFailure(
                 lease, null, includesIdleCalls ? lease.sandbox().pollIdleCalls() : Set.of());
+    }
+
+    /** Returns how {@code check} fails after later requests, which may have committed what its run left; or null. */
+    public @Nullable Failure repeatCheckAfterRequests(Check check)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        if (!environment.file.usesRunId() || environment.getProfile().hasLatestOnlyCheck(check.experiment())) {
+            return null;
+        }
+        Failure failure = environment.executor.checks.repeatCheck(attempt, check);
+        attempt.checkCurrent();
+        if (failure == null) {
+            return null;
+        }
+        environment.executor.crashRecovery.requireRestarts(lease.sandbox(), failure);
+        // An exit may be why the check has failed.
+        return Objects.requireNonNullElse(findUntracedFailure(false), failure);
     }
 
     private @Nullable Failure repeatCheck(Duration delay)

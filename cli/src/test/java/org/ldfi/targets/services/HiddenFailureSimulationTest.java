@@ -1,0 +1,344 @@
+package org.ldfi.targets.services;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.ExpectedFailure;
+import org.ldfi.model.Fault;
+import org.ldfi.model.TargetException;
+import org.ldfi.targets.services.SimulatedCampaign.CampaignResult;
+
+/** Simulated failures that another failure, a tolerated recovery or the check's own calls may hide. */
+@Execution(ExecutionMode.CONCURRENT)
+class HiddenFailureSimulationTest extends SimulationTestBase {
+    private static final Fault STORE_ERROR = Fault.parse("error:store.get.item@1");
+    private static final Fault STORE_CRASH = Fault.parse("crash:store.0");
+    private static final SystemSpec SPEC = createSpec(1, WINDOW);
+
+    /** Five consecutive errors degrade the service for 5 s. It then answers {@code status}, and may corrupt each order whose call succeeds. */
+    @ParameterizedTest
+    @CsvSource({"200, true", "503, true", "200, false", "503, false"})
+    void aViolationWhileABurstWearsOffIsFound(int status, boolean isDefective) throws TargetException {
+        CampaignResult result = runCampaign(SPEC, "", system -> new SimulatedFront(system, SPEC) {
+            private int failureCount;
+            private long degradedUntilNanos;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                boolean hasPassed = system.sendCall("store.0", "/item", context) == OK;
+                failureCount = hasPassed ? 0 : failureCount + 1;
+                if (failureCount >= 5) {
+                    degradedUntilNanos =
+                            system.time.getNanos() + Duration.ofSeconds(5).toNanos();
+                }
+                if (!hasPassed || system.time.getNanos() >= degradedUntilNanos) {
+                    return OK;
+                }
+                if (isDefective) {
+                    corruptedOrders.add(orderId);
+                }
+                return status;
+            }
+        });
+
+        assertFinding(result, STORE_ERROR, isDefective);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aViolationWhileACallerReconnectsIsFound(boolean isDefective) throws TargetException {
+        CampaignResult result = runCampaign(SPEC, "", system -> new SimulatedFront(system, SPEC) {
+            private boolean hasClosedConnection;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                boolean isReconnecting = hasClosedConnection;
+                long startNanos = system.time.getNanos();
+                int status = system.sendCall("store.0", "/item", context);
+                hasClosedConnection = status < OK && system.time.getNanos() == startNanos;
+                if (!isReconnecting || status != OK) {
+                    return OK;
+                }
+                if (isDefective) {
+                    corruptedOrders.add(orderId);
+                }
+                return RecoveringFront.UNAVAILABLE;
+            }
+        });
+
+        assertFinding(result, STORE_CRASH, isDefective);
+    }
+
+    /** Each error fails the response or the check, and leaks one of {@code poolSize} connections for {@code leakSeconds}. */
+    @ParameterizedTest
+    @CsvSource({
+        "true, 2, 9999, true",
+        "true, 20, 9999, true",
+        "false, 2, 9999, true",
+        "false, 20, 9999, true",
+        "true, 2, 60, false",
+        "false, 2, 60, false"
+    })
+    void aLeakUnderTheFaultsOfAFailingSetIsPartOfItsReason(
+            boolean failsCheck, int poolSize, int leakSeconds, boolean hasOutage) throws TargetException {
+        CampaignResult result = runCampaign(SPEC, "", system -> new SimulatedFront(system, SPEC) {
+            private int leakCount;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                if (leakCount >= poolSize) {
+                    return RecoveringFront.UNAVAILABLE;
+                }
+                if (system.sendCall("store.0", "/item", context) < ERROR) {
+                    return OK;
+                }
+                leakCount++;
+                scheduleTask(Duration.ofSeconds(leakSeconds), () -> leakCount--);
+                return failsCheck && corruptedOrders.add(orderId) ? OK : ERROR;
+            }
+        });
+
+        String reason = result.failuresByFault().get(STORE_ERROR);
+        assertThat(reason).contains(failsCheck ? "the order is inconsistent" : "status 500");
+        assertThat(reason.contains("a later request")).as(reason).isEqualTo(hasOutage);
+        assertThat(result.gapMessages()).isEmpty();
+    }
+
+    @Test
+    void aQuotaIsNoLeakUnderTheFaultsOfAFailingSet() throws TargetException {
+        CampaignResult result = runCampaign(SPEC, "", system -> new SimulatedFront(system, SPEC) {
+            private int requestCount;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                return ++requestCount > 20 ? 429 : system.sendCall("store.0", "/item", context) == OK ? OK : ERROR;
+            }
+        });
+
+        assertThat(result.failuresByFault().get(STORE_ERROR)).isEqualTo("the response has status 500");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRareFailureAfterAMarkDownIsFoundIfEachRequestNeedsTheReset(boolean isDefective) throws TargetException {
+        CampaignResult result = runCampaign(SPEC, RESET, system -> new MarkDownFront(system, SPEC) {
+            @Override
+            int handleOrder(String orderId, String context) {
+                boolean fails = isMarkedDown() && ++markedDownCount % 5 == 0 && isDefective;
+                system.sendCall("store.0", "/item", context);
+                return system.storedKeys.add("the only item") && !fails ? OK : ERROR;
+            }
+        });
+
+        assertFinding(result, STORE_CRASH, isDefective);
+    }
+
+    /** Only the check after the last of the repeated requests runs, and the next request has overwritten the state. */
+    @Test
+    @ExpectedFailure
+    void aRareViolationAfterAMarkDownIsFoundWithoutARunId() throws TargetException {
+        SimulatedSystem system = new SimulatedSystem(SPEC, directory);
+        system.frontFactory = (owner, unused) -> new MarkDownFront(system, SPEC) {
+            private boolean isCorrupt;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                isCorrupt = system.sendCall("store.0", "/item", context) != OK
+                        && isMarkedDown()
+                        && ++markedDownCount % 5 == 0;
+                return OK;
+            }
+
+            @Override
+            boolean isViolated(String orderId) {
+                return isCorrupt;
+            }
+        };
+
+        assertFinding(
+                SimulatedCampaign.runCampaign(SPEC.formatServicesFile().replace("${run_id}", "1"), system, directory),
+                STORE_CRASH,
+                true);
+    }
+
+    /** The store corrupts the earlier orders at each start after a kill, or, as a test double does, loses them at every start. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void aViolationAfterARestartIsFoundIfItNeedsTheCrash(boolean needsKill, boolean hasReset) throws TargetException {
+        CampaignResult result = runCampaign(SPEC, hasReset ? RESET : "", system -> new SimulatedFront(system, SPEC) {
+            private final Map<String, Integer> countsByOrder = new HashMap<>();
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                countsByOrder.put(orderId, countRestarts());
+                system.sendCall("store.0", "/item", context);
+                return OK;
+            }
+
+            @Override
+            boolean isViolated(String orderId) {
+                return countsByOrder.getOrDefault(orderId, countRestarts()) != countRestarts();
+            }
+
+            private int countRestarts() {
+                return needsKill ? system.storeKillCount : system.storeStartCount;
+            }
+        });
+
+        assertFinding(result, STORE_CRASH, needsKill);
+    }
+
+    /** Each error causes a late call without trace context. Only in the bursts of the first experiment does one also arrive during a run, as timing can have it. */
+    @Test
+    void aLateFailureThatOnlySomeBurstsShowIsAFinding() throws TargetException {
+        AtomicInteger burstCount = new AtomicInteger();
+
+        CampaignResult result = runCampaign(SPEC, "", system -> new SimulatedFront(system, SPEC) {
+            private int errorCount;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                errorCount = system.sendCall("store.0", "/item", context) >= ERROR ? errorCount + 1 : 0;
+                if (errorCount > 0) {
+                    scheduleTask(WINDOW.minusSeconds(1), () -> system.sendCall("backup.0", "/audit", null));
+                }
+                if (errorCount == 5 && burstCount.incrementAndGet() <= 3) {
+                    system.sendCall("backup.0", "/audit", null);
+                }
+                return OK;
+            }
+        });
+
+        assertFinding(result, STORE_ERROR, true);
+    }
+
+    /** Five errors open a breaker, which serves a fallback for {@code openSeconds}. The defective one then fails for good. */
+    @ParameterizedTest
+    @CsvSource({"3, true", "60, true", "3, false", "60, false", "9999, false"})
+    void aBreakerWithAFallbackIsWatchedUntilItCloses(int openSeconds, boolean isDefective) throws TargetException {
+        SystemSpec spec = createSpec(1, Duration.ofSeconds(35));
+
+        CampaignResult result = runCampaign(spec, "", system -> new SimulatedFront(system, spec) {
+            private int errorCount;
+            private boolean hasBeenOpen;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                if (errorCount == 5) {
+                    return OK;
+                }
+                int status = system.sendCall("store.0", "/item", context);
+                errorCount = status >= ERROR ? errorCount + 1 : 0;
+                if (errorCount == 5) {
+                    hasBeenOpen = true;
+                    scheduleTask(Duration.ofSeconds(openSeconds), () -> errorCount = 0);
+                }
+                return status == OK && hasBeenOpen && isDefective ? RecoveringFront.UNAVAILABLE : OK;
+            }
+        });
+
+        assertFinding(result, STORE_ERROR, isDefective);
+    }
+
+    /** Half a window after the store has been killed, its recovery has the {@code effect}. */
+    @ParameterizedTest
+    @CsvSource({"exit, true", "outage, true", "violation, true", "call, false"})
+    void aWindowFollowsTheRestartOfACrashedInstance(String effect, boolean isDefective) throws TargetException {
+        CampaignResult result = runCampaign(SPEC, "", system -> new SimulatedFront(system, SPEC) {
+            private int killCount = system.storeKillCount;
+            private String faultedOrderId;
+            private boolean hasOutage;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                if (killCount != system.storeKillCount) {
+                    killCount = system.storeKillCount;
+                    scheduleTask(WINDOW.dividedBy(2), this::recoverStore);
+                }
+                faultedOrderId = system.sendCall("store.0", "/item", context) == OK ? faultedOrderId : orderId;
+                return hasOutage ? ERROR : OK;
+            }
+
+            private void recoverStore() {
+                switch (effect) {
+                    case "exit" -> isRunning = false;
+                    case "outage" -> hasOutage = true;
+                    case "violation" -> corruptedOrders.add(faultedOrderId);
+                    default -> system.sendCall("backup.0", "/sync", null);
+                }
+            }
+        });
+
+        assertFinding(result, STORE_CRASH, isDefective);
+    }
+
+    /** The check reads the backup through its proxy. The late call is equal to that read, and arrives during the first check after an error. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateCallThatEqualsTheCallOfTheCheckIsFound(boolean isDefective) throws TargetException {
+        CampaignResult result = runCampaign(SPEC, "", system -> new SimulatedFront(system, SPEC) {
+            @Override
+            int handleOrder(String orderId, String context) {
+                if (system.sendCall("store.0", "/item", context) >= ERROR && isDefective) {
+                    scheduleTask(Duration.ofMillis(300), () -> system.sendCall("backup.0", "/orders", null));
+                }
+                return OK;
+            }
+
+            @Override
+            boolean isViolated(String orderId) {
+                system.time.sleep(Duration.ofMillis(500));
+                return system.sendCall("backup.0", "/orders", null) == ERROR;
+            }
+        });
+
+        assertFinding(result, STORE_ERROR, isDefective);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aViolationShortlyAfterTheCheckOfALaterRequestIsFound(boolean isDefective) throws TargetException {
+        assertFinding(runLaterViolation(Duration.ofMillis(500), isDefective), STORE_ERROR, isDefective);
+    }
+
+    /** No window follows the requests that test a recovery. */
+    @Test
+    @ExpectedFailure
+    void aViolationLongAfterTheCheckOfALaterRequestIsFound() throws TargetException {
+        assertFinding(runLaterViolation(WINDOW.dividedBy(2), true), STORE_ERROR, true);
+    }
+
+    /** The first successful order after an error becomes inconsistent after {@code delay}, without any call. */
+    private CampaignResult runLaterViolation(Duration delay, boolean isDefective) throws TargetException {
+        return runCampaign(SPEC, "", system -> new SimulatedFront(system, SPEC) {
+            private boolean followsError;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                int status = system.sendCall("store.0", "/item", context);
+                if (followsError && status == OK && isDefective) {
+                    scheduleTask(delay, () -> corruptedOrders.add(orderId));
+                }
+                followsError = status >= ERROR;
+                return OK;
+            }
+        });
+    }
+
+    private static void assertFinding(CampaignResult result, Fault fault, boolean isDefective) {
+        if (isDefective) {
+            assertThat(result.failuresByFault()).as("%s", result).containsKey(fault);
+        } else {
+            assertPass(result);
+        }
+    }
+}
