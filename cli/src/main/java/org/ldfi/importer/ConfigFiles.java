@@ -58,11 +58,23 @@ final class ConfigFiles {
         String text = TextFile.read(path);
         List<YamlNode> documents = Strings.CI.endsWith(path.toString(), ".properties")
                 ? SpringProperties.parseProperties(text, path.toString())
-                : YamlTreeBuilder.parseAll(MAVEN_PLACEHOLDER.matcher(text).replaceAll("$1'$2'"), path.toString());
+                : parseYaml(text, path);
         return documents.stream()
                 .map(ConfigNode::new)
                 .filter(document -> !document.isNull())
                 .toList();
+    }
+
+    private static List<YamlNode> parseYaml(String text, Path path) {
+        try {
+            return YamlTreeBuilder.parseAll(MAVEN_PLACEHOLDER.matcher(text).replaceAll("$1'$2'"), path.toString());
+        } catch (InputException e) {
+            throw text.contains("{{")
+                    ? new InputException(
+                            e.getMessage() + "; if the file is a template, pass the output of 'helm template' instead",
+                            e)
+                    : e;
+        }
     }
 
     /** Returns the first service that {@code declaredNames} has, or else the name of the file of {@code document} or of its nearest directory. */

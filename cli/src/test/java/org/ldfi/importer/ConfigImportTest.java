@@ -165,6 +165,8 @@ class ConfigImportTest {
                 .doesNotContain("'Service'");
         assertThat(importConfig("shop.PROPERTIES", "resilience4j.retry.instances.bank.maxAttempts=4"))
                 .contains("attempts: 4");
+        assertThatThrownBy(() -> importConfig("chart.yaml", "metadata:\n  name: {{ .Release.Name }}\n"))
+                .hasMessageContainingAll("chart.yaml:2: ", "helm template");
         assertThatThrownBy(() -> importConfig("empty.yaml", ""))
                 .hasMessageContaining("empty.yaml: it holds no configuration");
     }
