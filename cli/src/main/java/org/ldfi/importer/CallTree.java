@@ -2,16 +2,25 @@ package org.ldfi.importer;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.importer.TraceSpan.Kind;
 
 /** Finds the handlers and their attempts among the {@linkplain SpanSummaries summaries} of one trace. */
 final class CallTree {
-    /** A span that serves a request or starts a trace, with the attempts of its service below it, by their start. */
-    record Handler(TraceSpan span, List<Attempt> attempts, boolean isRoot) {}
+    /**
+     * A span that serves a request or starts a trace, with the attempts of its service below it, by their start.
+     *
+     * @param hasDetachedAttempt whether an attempt of its service that belongs to no handler starts during {@code span}
+     */
+    record Handler(TraceSpan span, List<Attempt> attempts, boolean isRoot, boolean hasDetachedAttempt) {}
 
     /**
      * @param client null if the caller's span is missing
@@ -27,9 +36,20 @@ final class CallTree {
     private final TraceTree tree;
     private final List<Handler> handlers = new ArrayList<>();
     private final Deque<TraceSpan> pendingHandlers = new ArrayDeque<>();
+    /** The start times of the attempts that no parent links to a handler. */
+    private final Map<String, NavigableSet<Long>> detachedStartsByService = new HashMap<>();
 
     private CallTree(TraceTree tree) {
         this.tree = tree;
+        if (tree.getRoots().size() > 1) {
+            tree.getRoots().stream()
+                    .filter(root -> isClient(root)
+                            || (!isServer(root) && !root.parentId().isEmpty()))
+                    .forEach(root -> findAttempts(List.of(root), root.service())
+                            .forEach(attempt -> detachedStartsByService
+                                    .computeIfAbsent(root.service(), service -> new TreeSet<>())
+                                    .add(attempt.getSpan().startUs())));
+        }
     }
 
     static List<Handler> findHandlers(List<TraceSpan> spans) {
@@ -60,7 +80,10 @@ final class CallTree {
         List<Attempt> attempts = findAttempts(tree.getChildren(span), span.service());
         attempts.sort(Comparator.comparingLong(attempt -> attempt.getSpan().startUs()));
         attempts.forEach(attempt -> pendingHandlers.addAll(attempt.callees()));
-        handlers.add(new Handler(span, attempts, isRoot));
+        Long detachedStartUs = detachedStartsByService
+                .getOrDefault(span.service(), Collections.emptyNavigableSet())
+                .ceiling(span.startUs());
+        handlers.add(new Handler(span, attempts, isRoot, detachedStartUs != null && detachedStartUs < span.endUs()));
     }
 
     /** A client's span with further ones below it, such as a call with its attempts, is no attempt itself, unless those are its phases. */

@@ -32,6 +32,8 @@ final class EndpointProfile {
     boolean hasSequenceInBranch;
     /** Whether an invocation made more calls of one callee than its shape has. */
     boolean hasLoop;
+    /** Whether an invocation may have made a call whose parent span is missing. */
+    boolean hasDetachedAttempt;
 
     Occurrences getOccurrences(HandlerShape shape) {
         return Objects.requireNonNull(occurrencesByShape.get(shape));

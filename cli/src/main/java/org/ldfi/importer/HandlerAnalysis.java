@@ -64,6 +64,11 @@ final class HandlerAnalysis {
         for (int index = 0; index < callees.size(); index++) {
             addAttempt(handler.attempts().get(index), callees.get(index));
         }
+        // That attempt may be the retry or the fallback by which the handler has survived.
+        isAmbiguous |= handler.hasDetachedAttempt()
+                && outcome == SpanOutcome.OK
+                && chains.stream().anyMatch(chain -> !chain.hasSucceeded);
+        profile.hasDetachedAttempt |= handler.hasDetachedAttempt();
     }
 
     static SpanOutcome getOutcome(TraceSpan summary) {

@@ -135,6 +135,9 @@ final class MeshDrafter {
         if (profile.hasLoop) {
             omissions.add(endpoint + ": a loop is cut to " + HandlerAnalysis.MAX_REPEAT_COUNT + " calls");
         }
+        if (profile.hasDetachedAttempt) {
+            omissions.add(endpoint + ": calls whose parent span is missing are left out");
+        }
         if (profile.hasSequenceInBranch) {
             omissions.add(
                     endpoint

@@ -196,6 +196,24 @@ class TraceEvidenceTest {
                 .assertMesh("call: bank.post; !shop-peer");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                             | 20   | map: {}; whose parent span is missing
+            00000000000000ff | 20   | map: {}; whose parent span is missing
+            00000000000000ff | 3000 | map: {error: degraded}; !whose parent span is missing
+            """)
+    void aRetryWithoutItsParentSpanMakesNoCallOptional(String parentId, int startMs, String expectedParts) {
+        List<ObjectNode> records = ImportSources.encodeTraces(List.of(
+                createRequest(200, createCall("bank", "POST /pay", 2, 200)),
+                createRequest(
+                        200,
+                        createCall("bank", "POST /pay", 2, 500),
+                        createClient(startMs, startMs + 10, BANK_URL + "http.response.status_code=200"))));
+        records.get(records.size() - 1).put("parentId", parentId);
+
+        createSources().addRecords(records).assertMesh(expectedParts);
+    }
+
     /** Two delays of 10 s in a row exceed the client's timeout, and two in parallel do not. */
     @Test
     @ExpectedFailure
