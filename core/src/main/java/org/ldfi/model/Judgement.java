@@ -69,11 +69,6 @@ public record Judgement(
         return notes != null && notes.hasUnreachedFault();
     }
 
-    /** Returns whether this is a pass in virtual time that is known to have reached each of its faults. */
-    public boolean hasReachedAllFaults() {
-        return unreachedFaults != null && unreachedFaults.size() == 0;
-    }
-
     /** Returns whether the target runs real processes, whose times and routing vary between runs. */
     public boolean isRealTime() {
         return notes != null;

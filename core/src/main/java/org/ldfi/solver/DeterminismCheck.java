@@ -1,13 +1,13 @@
 package org.ldfi.solver;
 
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
 
@@ -33,16 +33,16 @@ public final class DeterminismCheck {
         return disagreement;
     }
 
-    /** Returns the experiments, counted or in place of a probe, that {@linkplain Judgement#hasReachedAllFaults have reached all their faults}. */
-    List<Experiment> listReachingRuns() {
-        Stream<Experiment> countedRuns = IntStream.range(0, experiments.getExperimentCount())
+    /** Returns the {@link Judgement#unreachedFaults} of each experiment that has them, counted or in place of a probe. */
+    Map<Experiment, FaultSet> collectUnreachedFaults() {
+        Map<Experiment, FaultSet> faultsByRun = new LinkedHashMap<>();
+        BiConsumer<Experiment, Judgement> addRun =
+                (run, judgement) -> faultsByRun.computeIfAbsent(run, absent -> judgement.unreachedFaults());
+        IntStream.range(0, experiments.getExperimentCount())
                 .mapToObj(experiments::getCountedExperiment)
-                .filter(counted -> counted.judgement().hasReachedAllFaults())
-                .map(CountedExperiment::experiment);
-        Stream<Experiment> probedRuns = wholeRunJudgements.entrySet().stream()
-                .filter(run -> run.getValue().hasReachedAllFaults())
-                .map(Map.Entry::getKey);
-        return Stream.concat(countedRuns, probedRuns).toList();
+                .forEach(counted -> addRun.accept(counted.experiment(), counted.judgement()));
+        wholeRunJudgements.forEach(addRun);
+        return faultsByRun;
     }
 
     /** Returns whether {@code judgement}, a result of {@code row}, agrees with the earlier results. */

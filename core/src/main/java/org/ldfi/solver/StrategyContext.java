@@ -2,7 +2,7 @@ package org.ldfi.solver;
 
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
-import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
@@ -26,9 +26,9 @@ public interface StrategyContext {
         return false;
     }
 
-    /** Returns the runs so far, of any strategy, that {@linkplain Judgement#hasReachedAllFaults have reached all their faults}. */
-    default List<Experiment> listReachingRuns() {
-        return List.of();
+    /** Returns the {@link Judgement#unreachedFaults} of each run so far that has them, of any strategy. */
+    default Map<Experiment, FaultSet> collectUnreachedFaults() {
+        return Map.of();
     }
 
     /** Returns the index of an experiment that has a result, in the order in which experiments were counted. */

@@ -247,8 +247,8 @@ final class StrategyHost implements StrategyContext {
     }
 
     @Override
-    public List<Experiment> listReachingRuns() {
-        return determinismCheck.listReachingRuns();
+    public Map<Experiment, FaultSet> collectUnreachedFaults() {
+        return determinismCheck.collectUnreachedFaults();
     }
 
     @Override

@@ -42,9 +42,10 @@ import org.ldfi.solver.inferred.InferredCase;
 
 /** No search is complete if one of its runs lacks the attempt that its fault was chosen for. */
 class UnreachedFaultTest {
-    /** Under seed 149, only an audit run of the inferred search contradicts the whole-run search that follows it. */
+    /** Under seeds 149 and 327, only an audit run of the inferred search contradicts the whole-run search that follows it. */
     private static final long[] SEEDS = LongStream.concat(
-                    LongStream.of(149), LongStream.range(0, Integer.getInteger("differential.unreachedSeedCount", 16)))
+                    LongStream.of(149, 327),
+                    LongStream.range(0, Integer.getInteger("differential.unreachedSeedCount", 16)))
             .toArray();
 
     private static final Target RETRYING_TARGET = new Emulator(MeshFile.parse("""

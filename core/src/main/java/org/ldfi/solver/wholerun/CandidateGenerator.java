@@ -77,11 +77,13 @@ final class CandidateGenerator {
         return remainingPairCount;
     }
 
-    /** Returns whether {@code set}, of the previous size, is a parent whose run did not reach {@code point}. */
-    boolean isUnreachedByParent(int[] set, int point) {
+    /** Returns whether {@code set}, of the previous size, is a parent whose run disagrees with {@code isReached} about {@code point}. */
+    boolean contradictsParent(int[] set, int point, boolean isReached) {
         int parentId = parents.sets().findId(set);
         return parentId != IntSequenceTable.ABSENT
-                && (point < 0 || !clauses.containsPoint(parents.clauseIds().getInt(parentId), point));
+                && isReached
+                        != (point >= 0
+                                && clauses.containsPoint(parents.clauseIds().getInt(parentId), point));
     }
 
     /** Returns the next set of the current size that must run, or null if there is none left. */

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
@@ -21,12 +22,14 @@ import org.ldfi.solver.StrategyContext;
  * Runs that differ in this have lost spans, or come from a target that keeps state, and no size is complete after them.
  */
 final class ReachCheck {
+    private record OtherRun(Experiment experiment, FaultSet unreachedFaults) {}
+
     private final StrategyContext context;
     private final RequestGroups groups;
     private final ClauseTable clauses;
 
-    /** The passing runs of the finder and of earlier strategies that have reached all their faults. */
-    private final Map<Integer, List<Experiment>> otherRunsBySize = new HashMap<>();
+    /** The passing runs of the finder and of earlier strategies. */
+    private final Map<Integer, List<OtherRun>> otherRunsBySize = new HashMap<>();
 
     private boolean hasContradiction;
 
@@ -34,15 +37,18 @@ final class ReachCheck {
         this.context = context;
         this.groups = groups;
         this.clauses = clauses;
-        context.listReachingRuns().stream()
-                .filter(options.createScopePredicate())
-                .forEach(this::addOtherRun);
+        Predicate<Experiment> isInScope = options.createScopePredicate();
+        context.collectUnreachedFaults().forEach((run, unreachedFaults) -> {
+            if (isInScope.test(run)) {
+                addOtherRun(run, unreachedFaults);
+            }
+        });
     }
 
-    void addOtherRun(Experiment run) {
+    void addOtherRun(Experiment run, FaultSet unreachedFaults) {
         otherRunsBySize
                 .computeIfAbsent(run.faults().size(), size -> new ArrayList<>())
-                .add(run);
+                .add(new OtherRun(run, unreachedFaults));
     }
 
     /**
@@ -63,28 +69,33 @@ final class ReachCheck {
         return false;
     }
 
-    /** Returns whether each parent of the other runs of {@code size} faults has reached the fault that it lacks. */
+    /** Returns whether the other runs of {@code size} faults agree with each parent on whether the fault that it lacks is reached. */
     boolean checkOtherRuns(int size, Function<Experiment, RequestClass> classFinder) {
-        for (Experiment run : otherRunsBySize.getOrDefault(size, List.of())) {
+        for (OtherRun other : otherRunsBySize.getOrDefault(size, List.of())) {
+            Experiment run = other.experiment();
             RequestClass requestClass = classFinder.apply(run);
             if (run.request().equals(groups.getFirstRequest(requestClass.getFirstGroup()))) {
-                checkParents(requestClass, run);
+                checkParents(requestClass, run, other.unreachedFaults());
             }
         }
         otherRunsBySize.remove(size);
         return !hasContradiction;
     }
 
-    private void checkParents(RequestClass requestClass, Experiment run) {
+    private void checkParents(RequestClass requestClass, Experiment run, FaultSet unreachedFaults) {
         for (Fault fault : run.faults().faults()) {
             int point = clauses.findPoints(FaultSet.of(fault))[0];
-            if (requestClass.generator.isUnreachedByParent(
-                    clauses.findPoints(run.faults().without(fault)), point)) {
+            boolean isReached = !unreachedFaults.contains(fault);
+            if (requestClass.generator.contradictsParent(
+                    clauses.findPoints(run.faults().without(fault)), point, isReached)) {
                 reportContradiction(
                         requestClass,
                         run,
-                        "the trace has an attempt for its fault " + fault.getId()
-                                + ", although a run without that fault has none. " + RunJudge.CONTRADICTION_CAUSES);
+                        isReached
+                                ? "the trace has an attempt for its fault " + fault.getId()
+                                        + ", although a run without that fault has none. "
+                                        + RunJudge.CONTRADICTION_CAUSES
+                                : RunJudge.describeUnreachedFault(fault));
             }
         }
     }

@@ -103,8 +103,9 @@ final class SizeEnumerator {
         PendingCandidate candidate = requestClass.pendingCandidates.get(experiment.faults());
         if (candidate == null) {
             earlyResults.put(experiment, result);
-            if (result.judgement().hasReachedAllFaults()) {
-                reachCheck.addOtherRun(experiment);
+            FaultSet unreachedFaults = result.judgement().unreachedFaults();
+            if (unreachedFaults != null) {
+                reachCheck.addOtherRun(experiment, unreachedFaults);
             }
             return;
         }
