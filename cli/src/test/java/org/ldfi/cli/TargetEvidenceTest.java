@@ -124,6 +124,24 @@ class TargetEvidenceTest {
         assertThat(joinLines(result)).contains("passed in a new process", "the id of another experiment");
     }
 
+    /** The run without faults stores the receipt that each retry needs. No attempt is hidden. */
+    @ParameterizedTest
+    @CsvSource({"pass, 3, after other experiments", "receipts.clear(), 1, no receipt"})
+    void passThatRestsOnAnEarlierExperimentGivesNoPassingVerdict(String reset, int exitCode, String expectedText)
+            throws IOException {
+        CommandResult result = runCampaign("""
+                receipts = set()
+                for message in map(json.loads, sys.stdin):
+                    %s
+                    root = run_request(message["faults"])
+                    if len(root.children) == 1:
+                        receipts.add("book")
+                    write_run(message, root if receipts else root.set_result("no receipt", 0))
+                """.formatted(reset), "--workers", "1");
+
+        assertThat(joinLines(result.assertExitCode(exitCode))).contains(expectedText);
+    }
+
     @Test
     void lostAttemptOfAFaultLeavesNoVerdict() throws IOException {
         CommandResult result = runCampaign("""

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.ldfi.model.CampaignContext;
 import org.ldfi.model.CounterNameCheck;
 import org.ldfi.model.Target;
@@ -19,6 +20,8 @@ public final class CommandFactory implements TargetFactory {
     private final BuildWatch buildWatch;
     private final CounterNameCheck counterNames = new CounterNameCheck();
     private final SecondAnswerCheck secondAnswers = new SecondAnswerCheck();
+    private final RetainedStateCheck retainedState =
+            new RetainedStateCheck(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     private final Set<ExternalTarget> targets = ConcurrentHashMap.newKeySet();
 
     public CommandFactory(ShellCommand command, Duration timeout) {
@@ -31,7 +34,8 @@ public final class CommandFactory implements TargetFactory {
     @Override
     public Target openTarget() {
         targets.removeIf(ExternalTarget::isClosed);
-        ExternalTarget target = new ExternalTarget(command, timeout, buildWatch, counterNames, secondAnswers);
+        ExternalTarget target =
+                new ExternalTarget(command, timeout, buildWatch, counterNames, secondAnswers, retainedState);
         targets.add(target);
         return target;
     }
@@ -40,6 +44,7 @@ public final class CommandFactory implements TargetFactory {
     public void joinCampaign(CampaignContext campaign) {
         counterNames.joinCampaign(campaign);
         secondAnswers.joinCampaign(campaign);
+        retainedState.joinCampaign();
     }
 
     @Override

@@ -49,6 +49,7 @@ public final class ExternalTarget implements Target {
     private final BuildWatch buildWatch;
     private final CounterNameCheck counterNames;
     private final SecondAnswerCheck secondAnswers;
+    private final RetainedStateCheck retainedState;
     private final ExecutorService pipeExecutor = Executors.newCachedThreadPool(task -> {
         Thread thread = new Thread(task, "target-pipe");
         thread.setDaemon(true);
@@ -61,6 +62,9 @@ public final class ExternalTarget implements Target {
 
     private volatile boolean isClosed;
     private long lastId;
+    /** The id of the first question of the current process. */
+    private long firstId;
+
     private int startGeneration;
     private boolean offersProbes;
     private List<String> declaredKinds = List.of();
@@ -76,7 +80,9 @@ public final class ExternalTarget implements Target {
             Duration timeout,
             BuildWatch buildWatch,
             CounterNameCheck counterNames,
-            SecondAnswerCheck secondAnswers) {
+            SecondAnswerCheck secondAnswers,
+            RetainedStateCheck retainedState) {
+        this.retainedState = retainedState;
         this.secondAnswers = secondAnswers;
         this.command = command;
         this.timeout = timeout;
@@ -86,6 +92,25 @@ public final class ExternalTarget implements Target {
 
     @Override
     public Evidence run(Experiment experiment) throws TargetException {
+        long startMs = retainedState.getTimeMs();
+        Evidence evidence = runOnce(experiment);
+        long endMs = retainedState.getTimeMs();
+        if (!Boolean.TRUE.equals(evidence.passed())
+                || evidence.nondeterminism() != null
+                || lastId == firstId
+                || !retainedState.claimRepeat(experiment.faults(), endMs - startMs)) {
+            return evidence;
+        }
+        try {
+            stopProcess();
+            lastId = 0;
+            return RetainedStateCheck.compareRuns(experiment, evidence, runOnce(experiment));
+        } finally {
+            retainedState.recordRepeat(retainedState.getTimeMs() - endMs);
+        }
+    }
+
+    private Evidence runOnce(Experiment experiment) throws TargetException {
         isFirstRunWithoutFaults = lastId == 0 && experiment.faults().size() == 0;
         Answer answer = awaitAnswer(id -> EvidenceWriter.encodeExperiment(id, experiment), experiment.faults());
         offersProbes = answer.offersProbes();
@@ -184,6 +209,7 @@ public final class ExternalTarget implements Target {
         boolean isNewProcess = connection == null;
         Connection current = connection == null ? startProcess() : connection;
         connection = current;
+        firstId = isNewProcess ? id : firstId;
         Process process = current.processTree().getProcess();
         CompletableFuture<Optional<Answer>> answer = current.answers().expectAnswer(id, faults);
         if (isNewProcess) {

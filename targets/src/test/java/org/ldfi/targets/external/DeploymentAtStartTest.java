@@ -58,7 +58,12 @@ class DeploymentAtStartTest {
         ShellCommand command = new ShellCommand("sh main.sh rules.txt", directory);
         watch = new BuildWatch(List.of(command), List.of(), List.of());
         try (ExternalTarget target = new ExternalTarget(
-                command, Duration.ofMinutes(1), watch, new CounterNameCheck(), new SecondAnswerCheck())) {
+                command,
+                Duration.ofMinutes(1),
+                watch,
+                new CounterNameCheck(),
+                new SecondAnswerCheck(),
+                new RetainedStateCheck(() -> 0))) {
             return target.run(new Experiment(1, Request.EMPTY, FaultSet.EMPTY));
         }
     }
