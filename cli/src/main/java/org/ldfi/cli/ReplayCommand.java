@@ -152,7 +152,9 @@ final class ReplayCommand extends Subcommand {
         boolean isSameFailure = judgement.outcome() == finding.kind()
                 && (comparesOnlyOutcome
                         || judgement.reason().equals(finding.reason())
-                        || (judgement.isRealTime() && containsFailure(judgement.reason(), finding.reason())));
+                        || (judgement.isRealTime()
+                                ? containsFailure(judgement.reason(), finding.reason())
+                                : isOtherTarget && hasCauseOf(finding, judgement)));
         String digest = StoreJson.formatDigest(judgement.evidenceDigest());
         // The evidence of real services varies in times and routing, so it has no digest. A changed target has
         // another digest even if the change is no fix.
@@ -176,6 +178,11 @@ final class ReplayCommand extends Subcommand {
                                 : "The campaign saw " + finding.kind().getLabel() + " ("
                                         + Formats.sanitizeText(finding.reason()) + ").");
         return ExitCode.FINDINGS;
+    }
+
+    /** The reason holds amounts, such as a latency, which a change that is no fix may alter. */
+    private static boolean hasCauseOf(FindingRecord finding, Judgement judgement) {
+        return judgement.cause() != null && judgement.cause().computeId().equals(finding.id());
     }
 
     /** A check of real services may print a count that depends on earlier runs. Releases before 0.4.0 stored its credentials. */

@@ -174,6 +174,30 @@ class RunCommandTest {
     }
 
     @Test
+    void boundThatIsExceededByAnotherAmountStillReproducesTheFinding(@TempDir Path meshDirectory) throws IOException {
+        String text = """
+                version: 2
+                entry: {call: shop.buy, timeout_ms: 5000}
+                expect: {max_latency_ms: 100}
+                services:
+                  shop: {endpoints: {buy: {steps: [{call: ads.get, timeout_ms: %d, map: {timeout: ok, unavailable: ok}}]}}}
+                  ads: {endpoints: {get: {}}}
+                """;
+        Path mesh = Files.writeString(meshDirectory.resolve("mesh.yaml"), text.formatted(300));
+        runLdfi("run", mesh, "--max-faults", 1, "--output", output).assertExitCode(ExitCode.FINDINGS);
+        String id = readResult().findings().stream()
+                .filter(finding -> finding.reason().contains("latency"))
+                .findFirst()
+                .orElseThrow()
+                .id();
+
+        runLdfi("replay", output, id, Files.writeString(mesh, text.formatted(200)))
+                .assertExitCode(ExitCode.OK);
+        runLdfi("replay", output, id, Files.writeString(mesh, text.formatted(50)))
+                .assertExitCode(ExitCode.FINDINGS);
+    }
+
+    @Test
     void changeThatIsNoFixStillReproducesTheFinding(@TempDir Path meshDirectory) throws IOException {
         String text = """
                 version: 1

@@ -1,6 +1,7 @@
 package org.ldfi.cli.report;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -16,12 +17,14 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.lineage.InjectionPoints;
 import org.ldfi.lineage.SpanNames;
 import org.ldfi.mesh.Condition;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.Result;
+import org.ldfi.mesh.Step;
 import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
@@ -70,6 +73,10 @@ final class MeshDependencies {
     private final Mesh mesh;
     private final List<Long> seeds;
     private final Emulator emulator;
+
+    /** Gives the outcome of a run if the telemetry can change it through a bound or a counter, and is null otherwise. */
+    private final @Nullable Emulator outcomeEmulator;
+
     private final Set<FaultKind> kinds = EnumSet.noneOf(FaultKind.class);
     /** By the first request of each group. */
     private final Map<Request, Integer> groupSizes = new LinkedHashMap<>();
@@ -81,6 +88,11 @@ final class MeshDependencies {
         this.seeds = options.seeds();
         // A failed export loses the spans that are counted here, and is no failure of the request.
         this.emulator = new Emulator(mesh.withoutTelemetry());
+        boolean hasTotals = !mesh.expectation().counters().isEmpty()
+                || !mesh.expectation().maxAttempts().isEmpty();
+        outcomeEmulator = hasTotals && !mesh.telemetry().getSteps().isEmpty()
+                ? new Emulator(ignoreTelemetryFailures(mesh))
+                : null;
         kinds.addAll(mesh.getOfferedKinds().defaults());
         kinds.add(FaultKind.PARTITION);
         mesh.getOfferedKinds().kinds().stream()
@@ -101,6 +113,33 @@ final class MeshDependencies {
                         Collectors.toList()))
                 .values()
                 .forEach(group -> groupSizes.put(group.get(0), group.size()));
+    }
+
+    private static Mesh ignoreTelemetryFailures(Mesh mesh) {
+        Map<Result, Result> resultMap =
+                Arrays.stream(Result.values()).collect(Collectors.toMap(result -> result, result -> Result.OK));
+        List<Mesh.Export> exports = mesh.telemetry().getSteps().stream()
+                .map(step -> new Step(
+                        step.name(),
+                        step.action(),
+                        step.when(),
+                        step.deadlineMs(),
+                        step.fallback(),
+                        step.fallbackOn(),
+                        resultMap))
+                .map(step -> new Mesh.Export(List.of(), step))
+                .toList();
+        return new Mesh(
+                mesh.networkLatencyMs(),
+                mesh.entry(),
+                mesh.expectation(),
+                mesh.requests(),
+                mesh.services(),
+                new Mesh.Telemetry(exports, null),
+                mesh.version(),
+                mesh.zones(),
+                mesh.serviceDelayMs(),
+                mesh.flow());
     }
 
     /**
@@ -173,9 +212,9 @@ final class MeshDependencies {
     }
 
     private Baseline runBaseline(Experiment experiment) {
-        Evidence evidence = runExperiment(experiment);
+        Evidence evidence = runExperiment(emulator, experiment);
         Baseline baseline = new Baseline(
-                experiment, summarizeRun(evidence), evidence.spans().size(), List.of());
+                experiment, summarizeRun(experiment, evidence), evidence.spans().size(), List.of());
         return baseline.hasFailed()
                 ? baseline
                 : baseline.withFaults(List.copyOf(InjectionPoints.collectPoints(
@@ -222,10 +261,10 @@ final class MeshDependencies {
         Experiment experiment = baseline.experiment();
         addAttempts(baseline.run(), baseline.run(), "");
         baseline.faults().parallelStream()
-                .map(fault -> Map.entry(
-                        fault,
-                        summarizeRun(runExperiment(new Experiment(
-                                experiment.seed(), experiment.request(), new FaultSet(List.of(fault)))))))
+                .map(fault -> {
+                    Experiment faulted = new Experiment(experiment.seed(), experiment.request(), FaultSet.of(fault));
+                    return Map.entry(fault, summarizeRun(faulted, runExperiment(emulator, faulted)));
+                })
                 .forEachOrdered(entry -> addRun(baseline, entry.getKey(), entry.getValue()));
     }
 
@@ -274,7 +313,7 @@ final class MeshDependencies {
         return talliesByService.computeIfAbsent(service, absent -> new Tally());
     }
 
-    private Evidence runExperiment(Experiment experiment) {
+    private static Evidence runExperiment(Emulator emulator, Experiment experiment) {
         try {
             return emulator.run(experiment);
         } catch (TargetException e) {
@@ -283,7 +322,7 @@ final class MeshDependencies {
     }
 
     /** The entry's own result counts, since the mesh may expect or excuse its failure. */
-    private Run summarizeRun(Evidence evidence) {
+    private Run summarizeRun(Experiment experiment, Evidence evidence) {
         long rootId = evidence.spans().stream()
                 .filter(span -> span.parent() == Span.NO_PARENT)
                 .findFirst()
@@ -301,6 +340,7 @@ final class MeshDependencies {
         }
         Loss loss = entryResult.equals(Result.DEGRADED.getLabel()) ? Loss.DEGRADES : Loss.FAILS;
         loss = entryResult.equals(Result.OK.getLabel()) ? Loss.SPARES : loss;
-        return new Run(Boolean.TRUE.equals(evidence.passed()) ? loss : Loss.FAILS, attemptCounts);
+        Evidence outcome = outcomeEmulator == null ? evidence : runExperiment(outcomeEmulator, experiment);
+        return new Run(Boolean.TRUE.equals(outcome.passed()) ? loss : Loss.FAILS, attemptCounts);
     }
 }

@@ -56,6 +56,31 @@ class DependenciesTest {
         campaigns = new Campaigns(root);
     }
 
+    /** The export calls the store too, and it alone meets the minimum of the counter. */
+    @ParameterizedTest
+    @CsvSource({"2, FAILS", "3, SPARES"})
+    void telemetryCountsTowardsBoundsAndInvariants(int maxAttempts, Loss cacheLoss) {
+        Run run = campaigns.runMesh("out", """
+                version: 2
+                entry: {call: shop.buy}
+                expect: {max_attempts: {store: %d}, counters: {exports: {min: 1}}}
+                telemetry: {exports: [{services: [shop], step: {call: collector.put}}]}
+                services:
+                  shop:
+                    endpoints:
+                      buy:
+                        steps:
+                          - {call: store.get, timeout_ms: 20, map: {error: ok, timeout: ok, unavailable: ok}}
+                          - {call: cache.get, timeout_ms: 20, fallback: {name: miss, call: store.get, timeout_ms: 20}}
+                  cache: {endpoints: {get: {}}}
+                  store: {endpoints: {get: {}}}
+                  collector: {endpoints: {put: {steps: [{increment: exports}, {call: store.get, timeout_ms: 20}]}}}
+                """.formatted(maxAttempts), "--max-faults=0");
+
+        assertThat(collectLosses(readFlow(run)))
+                .isEqualTo(Map.of("shop", Loss.FAILS, "cache", cacheLoss, "store", Loss.SPARES));
+    }
+
     @Test
     void lossAndAmplificationAreMeasuredBeyondTheScopeOfTheCampaign() {
         Run run = campaigns.runMesh("out", MESH, "--max-faults=0");
