@@ -36,7 +36,7 @@ final class RetainedStateCheck {
         startMs = clockMs.getAsLong();
     }
 
-    /** Outside a campaign, each experiment runs once. */
+    /** No pass is repeated before this call. */
     synchronized void joinCampaign() {
         isInCampaign = true;
     }
