@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.report.store.CampaignDirectory;
 
 /** With {@code --baseline}, the lineage of a service is reused while its digest is unchanged. */
@@ -76,6 +78,36 @@ class BaselineReuseTest {
         second.assertExitCode(ExitCode.FINDINGS);
         assertThat(second.out()).contains("3 of 4 digests", "an endpoint behaves alike for every caller");
         assertThat(listSets("second")).contains("drop-response:payment.charge@1");
+    }
+
+    /** Only a retry of the payment increments "retries", and a warm start would not run that retry again. */
+    @ParameterizedTest
+    @CsvSource({"retrys, 3, no run increments", "retries, 0, PASS", "requests, 0, 4 of 4 digests"})
+    void warmStartHasTheCoverageGapOfAMisspeltCounter(String assertedCounter, int exitCode, String expectedText)
+            throws IOException {
+        Path script = Files.writeString(directory.resolve("target.py"), """
+                import json, sys
+                import ldfi_target
+                asserted_counter = sys.argv.pop()
+
+                def write_answer(answer):
+                    has_retry = any(span["name"] == "payment.charge@2" for span in answer["spans"])
+                    counters = ["requests"] * (asserted_counter == "requests") + ["retries"] * has_retry
+                    print(json.dumps({**answer, "asserted_counters": [asserted_counter], "incremented_counters": counters}), flush=True)
+
+                ldfi_target.write_answer = write_answer
+                """ + TARGET_SCRIPT);
+        String command = "PYTHONPATH='"
+                + Examples.findFile("targets/checkout.py").getParent() + "' python3 -B '" + script + "' idempotent ";
+        String formerCounter = assertedCounter.replace("retrys", "retries");
+        runCampaign("first", List.of("--target-command", command + formerCounter))
+                .assertExitCode(ExitCode.OK);
+
+        CommandResult second = runCampaign(
+                "second",
+                List.of("--target-command", command + assertedCounter, "--baseline", directory.resolve("first")));
+
+        assertThat(second.assertExitCode(exitCode).out()).contains(expectedText);
     }
 
     @Test

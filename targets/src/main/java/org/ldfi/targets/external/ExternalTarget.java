@@ -118,7 +118,9 @@ public final class ExternalTarget implements Target {
         checkFaultKinds(experiment.faults().faults().stream().map(Fault::kind).toList());
         counterNames.addRun(answer.evidence(), answer.assertedCounters(), answer.incrementedCounters());
         Promises promises = answer.evidence().promises();
-        return answer.evidence().withPromises(promises.withServiceDigests(serviceDigests));
+        // A warm start skips the runs that could show a misspelt counter, so it needs a run that rules one out.
+        boolean usesAllCounters = answer.incrementedCounters().containsAll(answer.assertedCounters());
+        return answer.evidence().withPromises(promises.withServiceDigests(usesAllCounters ? serviceDigests : Map.of()));
     }
 
     @Override
