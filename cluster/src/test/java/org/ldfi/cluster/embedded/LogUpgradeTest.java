@@ -86,6 +86,29 @@ class LogUpgradeTest {
         }
     }
 
+    @Test
+    void campaignsThatAnotherVersionHasEndedDoNotCountAsRunning() throws IOException {
+        CampaignDefinition.Builder definition = createDefinition(SearchOptions.Mode.GUARDED);
+        try (EmbeddedCluster cluster = EmbeddedCluster.open(directory.resolve("old"), 2, target -> this::openTarget)) {
+            CampaignClient client = new CampaignClient(cluster.getClient());
+            for (int index = 0; index < 100; index++) {
+                CampaignDefinition.Builder part = definition.clone().setSubmissionKey("part-" + index);
+                part.getSearchOptionsBuilder().setMaxFaults(0);
+                client.awaitEnd(
+                        client.submitCampaign(part.build()).getCampaignId(), Duration.ofSeconds(1), status -> {});
+            }
+            client.awaitEnd(
+                    client.submitCampaign(definition.build()).getCampaignId(), Duration.ofSeconds(1), status -> {});
+        }
+        writeOtherVersion("new", readEntries("old"), report -> {});
+        Ending before = runCampaign("old", definition);
+
+        Ending after = runCampaign("new", definition);
+
+        assertThat(after.failingSets()).isEqualTo(before.failingSets());
+        assertThat(after.experiments()).startsWith(before.experiments().toArray(Experiment[]::new));
+    }
+
     /** The second upgrade inherits what the first has inherited. Each finding is confirmed again, by two runs. */
     @Test
     void twoUpgradesWithinOneEvidenceVersionRepeatOnlyConfirmations() throws IOException {

@@ -244,7 +244,7 @@ public final class Campaign {
         if (record.getDiscardedSearchVersion() == step.searchVersion()) {
             discoveries.invalidateTasks();
         } else {
-            discoveries.clearDiscoveries();
+            discoveries.clearDiscoveries(data.getExperimentCount() > 0);
         }
         record.clearDiscardedSearchVersion();
         // The new search gets the whole duration, as it has to confirm every finding again.

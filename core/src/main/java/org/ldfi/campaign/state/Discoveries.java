@@ -158,13 +158,30 @@ public final class Discoveries {
                 .build());
     }
 
-    /** Forgets everything, since the target of another search version may not understand the texts. */
-    void clearDiscoveries() {
+    /** Returns the discoveries that open or close a coverage gap, without any other effect. */
+    List<Discovery> listGapDiscoveries() {
+        return discoveries.stream()
+                .filter(Discovery::hasGap)
+                .map(discovery -> Discovery.newBuilder()
+                        .setText(discovery.getText())
+                        .setGap(discovery.getGap())
+                        .build())
+                .toList();
+    }
+
+    /**
+     * Forgets what the target of another search version may not understand.
+     *
+     * @param keepsGaps whether experiments stay counted, which may not run and show their gaps again
+     */
+    void clearDiscoveries(boolean keepsGaps) {
+        List<Discovery> kept = keepsGaps ? listGapDiscoveries() : List.of();
         discoveries.clear();
         keys.clear();
         coverage = new CoverageTable();
         record.clear();
         needsOneMachine = false;
+        kept.forEach(this::addDiscovery);
     }
 
     DiscoveryRecord toRecord() {

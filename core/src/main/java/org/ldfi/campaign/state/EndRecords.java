@@ -6,6 +6,7 @@ import org.ldfi.campaign.proto.CampaignRecord;
 import org.ldfi.campaign.proto.CampaignRecord.SearchLoss;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.EndPart;
+import org.ldfi.campaign.proto.StopReason;
 import org.ldfi.solver.SolverCodec;
 
 /** Decides when one {@link Campaign} needs an end record, which parts belong to it, and whether this coordinator adopts it. */
@@ -23,6 +24,9 @@ record EndRecords(Campaign campaign, CampaignRecord.Builder record) {
                 .setRecordedBytes(campaign.getStoredBytes());
         if (end.getDiscardedSearchVersion() != 0) {
             end.setDiscoveries(campaign.getDiscoveries().toRecord());
+        } else {
+            end.getDiscoveriesBuilder()
+                    .addAllDiscoveries(campaign.getDiscoveries().listGapDiscoveries());
         }
         return end.build();
     }
@@ -98,7 +102,18 @@ record EndRecords(Campaign campaign, CampaignRecord.Builder record) {
             setChangeIndex(part.getChangeIndex());
         }
         part.getPagesList().forEach(campaign.getData()::stagePage);
+        if (part.getIsLast() && !part.hasRecord()) {
+            endWithoutRecord(step);
+        }
         return part.hasRecord() ? adoptRecord(part.getRecord(), step) : null;
+    }
+
+    /** The embedded log says only that the campaign has ended. It no longer counts as running, and a resume searches again. */
+    private void endWithoutRecord(Step step) {
+        if (campaign.isRunning()) {
+            campaign.endCampaign(StopReason.STOP_REASON_CANCELLED, "", step);
+        }
+        record.clearIsEndPending();
     }
 
     private CampaignRecord adoptRecord(CampaignRecord end, Step step) {

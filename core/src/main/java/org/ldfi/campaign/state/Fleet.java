@@ -15,6 +15,7 @@ final class Fleet {
 
     private final List<FleetEvent> recentEvents;
     private int configuredMinWorkers;
+    private int floorRetirementCount;
     private Counts countsBeforeRecentEvents;
     private Counts counts;
 
@@ -27,6 +28,7 @@ final class Fleet {
     /** {@code memberCount} is used only for a record before format 7. */
     Fleet(MembershipRecord record, int memberCount) {
         configuredMinWorkers = record.getMinWorkers();
+        floorRetirementCount = record.getFloorRetirementCount();
         recentEvents = new ArrayList<>(record.getRecentEventsList());
         int departureCount = Math.min(record.getDepartureCount(), getMaxDepartureCount());
         countsBeforeRecentEvents = record.hasExpectedCount()
@@ -47,6 +49,7 @@ final class Fleet {
 
     void setMinWorkers(int minWorkers) {
         configuredMinWorkers = minWorkers;
+        floorRetirementCount = 0;
         resetCounts(new Counts(counts.memberCount(), Math.max(counts.memberCount(), minWorkers), 0));
     }
 
@@ -69,8 +72,11 @@ final class Fleet {
     /** Removes a worker for good, and lowers {@code min_workers} by one if fewer members than that remain. */
     void retireWorker(boolean wasMember) {
         int memberCount = counts.memberCount() - (wasMember ? 1 : 0);
-        if (memberCount < getMinWorkers()) {
+        int minWorkers = getMinWorkers();
+        if (memberCount < minWorkers) {
             configuredMinWorkers = Math.max(1, configuredMinWorkers - 1);
+            floorRetirementCount +=
+                    (minWorkers > 1 && configuredMinWorkers - getMaxDepartureCount() == minWorkers) ? 1 : 0;
         }
         resetCounts(new Counts(
                 memberCount,
@@ -81,6 +87,7 @@ final class Fleet {
     MembershipRecord.Builder toRecord() {
         return MembershipRecord.newBuilder()
                 .setMinWorkers(configuredMinWorkers)
+                .setFloorRetirementCount(floorRetirementCount)
                 .setMemberCount(countsBeforeRecentEvents.memberCount())
                 .setExpectedCount(countsBeforeRecentEvents.expectedCount())
                 .setDepartureCount(countsBeforeRecentEvents.departureCount())
@@ -88,7 +95,7 @@ final class Fleet {
     }
 
     private int getMaxDepartureCount() {
-        return configuredMinWorkers / 2;
+        return Math.min(configuredMinWorkers / 2 + floorRetirementCount, Math.max(0, configuredMinWorkers - 1));
     }
 
     private void resetCounts(Counts newCounts) {

@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.ExpectedFailure;
 import org.ldfi.campaign.ArchiveStore;
 import org.ldfi.campaign.CampaignClient;
@@ -21,6 +22,7 @@ import org.ldfi.campaign.proto.CampaignRecord;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CancelRequest;
 import org.ldfi.campaign.proto.Command;
+import org.ldfi.campaign.proto.GapMessage;
 import org.ldfi.campaign.proto.LogEntry;
 import org.ldfi.campaign.proto.StateHeader;
 import org.ldfi.campaign.proto.StopProposal;
@@ -32,7 +34,10 @@ import org.ldfi.campaign.scheduler.CoordinatorOptions;
 import org.ldfi.campaign.state.CampaignStateMachine;
 import org.ldfi.campaign.state.LossyUpgrades;
 import org.ldfi.mesh.emulator.PlainEmulator;
+import org.ldfi.model.CampaignContext;
+import org.ldfi.model.CoverageGap;
 import org.ldfi.model.Evidence;
+import org.ldfi.model.GapClosure;
 import org.ldfi.model.RunNotes;
 import org.ldfi.model.TargetException;
 import org.ldfi.solver.Finding;
@@ -245,6 +250,41 @@ class UpgradedFindingsTest {
 
         assertThat(CampaignClient.decodeFindings(getStatus(upgraded)))
                 .containsExactlyInAnyOrderElementsOf(CampaignClient.decodeFindings(cancelled));
+    }
+
+    /** The run that has shown the gap stays counted, and need not run again. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUpgradeKeepsTheOpenAndTheClosedGaps(boolean hasEnded) {
+        CampaignDefinition.Builder definition = defineCampaign(SearchOptions.Mode.GUARDED, false);
+        long id = cluster.submit(definition);
+        cluster.simulator.runUntil(() -> cluster.getCampaign(id).getStatus(0).getFindingsCount() > 0, TIMEOUT_MS);
+        CampaignContext context = cluster.getTarget("example").campaignsByHost.get("worker-0");
+        CoverageGap closed = new CoverageGap("unused-counter", "closed", "", "");
+        context.openGap("open", new CoverageGap("unused-counter", "open", "", ""));
+        context.closeGap("closed", closed, new GapClosure.Refutation());
+        context.openGap("reopened", closed);
+        cluster.simulator.runFor(100);
+        if (hasEnded) {
+            cluster.call(coordinator -> coordinator.cancelCampaign(
+                    CancelRequest.newBuilder().setCampaignId(id).build()));
+        }
+        CampaignStateMachine upgraded = replayAsOtherVersion(cluster.consensus.committed.size());
+
+        applyCommand(
+                upgraded,
+                SearchVersion.CURRENT,
+                0,
+                Command.newBuilder()
+                        .setSubmission(Submission.newBuilder()
+                                .setRequest(SubmitRequest.newBuilder()
+                                        .setDefinition(definition)
+                                        .setResume(true))));
+
+        assertThat(upgraded.getRunningCampaigns()).hasSize(1);
+        assertThat(getStatus(upgraded).getCoverage().getOpenGapsList())
+                .extracting(GapMessage::getSubject)
+                .containsExactly("open");
     }
 
     /** The second version repeats every run of the first, with another digest. */

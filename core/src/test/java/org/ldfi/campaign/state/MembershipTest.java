@@ -31,6 +31,15 @@ class MembershipTest {
     }
 
     @Test
+    void eachRetirementLowersAMinWorkersThatTheMembersDoNotMeetByOne() {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            Scenario scenario = new Scenario(seed);
+            scenario.run();
+            scenario.checkRetirements();
+        }
+    }
+
+    @Test
     void aRecordBeforeFormat7KeepsItsMinWorkers() {
         MembershipRecord.Builder record = MembershipRecord.newBuilder().setMinWorkers(9);
 
@@ -172,6 +181,22 @@ class MembershipTest {
                             .setIsDeparture(isDeparture)
                             .build(),
                     timeMs);
+        }
+
+        /** Kills and retires every worker. */
+        void checkRetirements() {
+            advanceTime(EVICTION_DELAY_MS);
+            liveIds.forEach(id -> membership.applyWorkerChange(
+                    createChange(id, WorkerState.WORKER_STATE_EVICTED).build(), timeMs));
+            for (String id : liveIds) {
+                int expected = Math.max(1, membership.getMinWorkers() - 1);
+                membership.applyRequest(
+                        MembershipRequest.newBuilder().setRetireWorkerId(id).build());
+                membership = new Membership(membership.toRecord());
+                assertThat(membership.getMinWorkers())
+                        .as(() -> "seed " + seed + ": " + history)
+                        .isEqualTo(expected);
+            }
         }
 
         private void changeAsOperator() {
