@@ -113,13 +113,15 @@ class HiddenFailureSimulationTest extends SimulationTestBase {
         assertThat(result.gapMessages()).isEmpty();
     }
 
-    @Test
-    void aQuotaIsNoLeakUnderTheFaultsOfAFailingSet() throws TargetException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aQuotaIsNoLeakUnderTheFaultsOfAFailingSet(boolean exits) throws TargetException {
         CampaignResult result = runCampaign(SPEC, "", system -> new SimulatedFront(system, SPEC) {
             private int requestCount;
 
             @Override
             int handleOrder(String orderId, String context) {
+                isRunning = !exits || requestCount < 20;
                 return ++requestCount > 20 ? 429 : system.sendCall("store.0", "/item", context) == OK ? OK : ERROR;
             }
         });

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Fault;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.services.RecoveringFront.Defect;
@@ -310,6 +311,13 @@ class RecoverySimulationTest extends SimulationTestBase {
                 return hasPassed ? OK : ERROR;
             }
         }));
+    }
+
+    /** The repeats spend the budget, but their control meets the crashed replica less often, and so leaves their failure unexplained. */
+    @Test
+    @ExpectedFailure
+    void aRetryBudgetThatIsRenewedEverySecondPasses() throws TargetException {
+        aSpentRetryBudgetPasses(2, 3, 1000, 10, false);
     }
 
     /** The check counts the queued orders since the reset. */

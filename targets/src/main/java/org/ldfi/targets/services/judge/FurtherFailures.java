@@ -72,9 +72,13 @@ record FurtherFailures(ExperimentAttempt attempt, ScenarioExecutor executor, Lea
                         && endNanos - environment.clock.getNanos() > 0
                         && lease.sandbox().isHealthy();
                 count++) {
-            Failure failure = driver.executeRun(faults, RunMode.PROBING).failure();
+            Observation burstRun = driver.executeRun(faults, RunMode.PROBING);
+            Failure failure = burstRun.failure();
             if (failure != null && failure.isUntraced()) {
-                return run.withFailure(failure);
+                return failsWithoutFaults(
+                                driver.getRequestCount(), lease.sandbox().getAge(), burstRun)
+                        ? null
+                        : run.withFailure(failure);
             }
         }
         int requestCount = driver.getRequestCount();
