@@ -11,9 +11,16 @@ state which is newer than the last sample. The earlier sample stands for the oth
 
 The audit beside slow runs is [unchanged](audit-beside-slow-runs-misses-a-false-promise.md): it is repeated whole, if those reveal a rule or add a copied state.
 
-**Cost.** One more round if a sampled set reaches what the very last round has revealed, and no confirmation is left to wait for. playback.yaml took 267 s before and after with `RoundBenchmark --job-time-factor 0`,
-with 856 runs for 838.
+**Cost.** One more round if a sampled set reaches what the very last round has revealed, and no confirmation is left to wait for. These are single runs of `RoundBenchmark` on playback.yaml, with the further audits on:
 
-**Other options.** Repeating the whole audit whenever the lineage has grown would add a round to nearly every campaign. Opening no early audit would add one to all.
+| `--job-time-factor` | time | effect |
+| --- | --- | --- |
+| 0 | 267 s, as before | 18 more runs, beside the last witnesses |
+| 0.5, on a loaded machine | 271 s | All else had ended at 237 s. The last round was one audit run. |
+
+A mesh cannot break a promise, so it gets no further audits, and its times are unchanged. **A target command of the same shape can take one round longer than the benchmarks of meshes show.**
+
+**Other options.** Repeating the whole audit whenever the lineage has grown would add a round to nearly every campaign. Opening no early audit would add one to all. Skipping the last audit if only one or two sets
+reach a new state would miss the case itself, since one pack tests all new copies.
 
 **Test.** `SlowRunsTest.auditTestsAFallbackThatOnlyTheLastRoundsReveal`.

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.differential.Opacity;
 import org.ldfi.differential.OptionsBuilder;
 import org.ldfi.differential.SimulatedCampaign;
 import org.ldfi.differential.TaskExecutor;
@@ -96,7 +97,8 @@ class SlowRunsTest {
                         .formatted(cacheCall, storeCall));
         Search search = createSearch(mesh, packing, 3);
 
-        new ClockedCampaign(search, new Emulator(mesh)::run, 0).runToEnd(1, nowMs -> false, execution -> {});
+        new ClockedCampaign(search, Opacity.hideExports(new Emulator(mesh)::run), 0)
+                .runToEnd(1, nowMs -> false, execution -> {});
 
         assertThat(search.getStatus()).isEqualTo(Search.Status.COMPLETE);
         assertThat(listAuditedFaults(search)).anyMatch(fault -> fault.contains("backup@1/"));

@@ -54,7 +54,7 @@ public enum Opacity {
     }
 
     /** Returns {@code target} without its {@link Promises#exports}, which no target command reports. */
-    static Target hideExports(Target target) {
+    public static Target hideExports(Target target) {
         return editTarget(
                 target, evidence -> evidence.withPromises(evidence.promises().withExports(null)), true);
     }

@@ -48,7 +48,7 @@ class EvidenceVersionTest {
         assertThat(HexFormat.of().formatHex(digest.toByteArray(), 0, 8))
                 .as(
                         "unless a stored observation keeps its meaning, change SearchVersion.EVIDENCE_VERSION with this digest")
-                .isEqualTo("f6c7a85a57786678");
+                .isEqualTo("78461438c868f2d1");
     }
 
     /** Each fault is one that the run with the earlier faults reaches. The worker has no lineage, so it reports whole traces. */

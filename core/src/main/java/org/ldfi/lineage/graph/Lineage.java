@@ -188,6 +188,7 @@ public final class Lineage {
         Observation.Builder observation = Observation.newBuilder()
                 .setStructured(evidence.structured())
                 .setAttributesTraced(evidence.attributesTraced())
+                .setIsMesh(evidence.promises().exports() != null)
                 .addAllRulePromises(evidence.promises().rules().listNames());
         if (!evidence.promises().serviceDigests().equals(sharedRules.serviceDigests)) {
             observation.putAllServiceDigests(new TreeMap<>(evidence.promises().serviceDigests()));

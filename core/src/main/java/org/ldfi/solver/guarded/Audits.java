@@ -49,7 +49,10 @@ final class Audits {
     /** By size, the digests of the provisional audits that found enough sets. They are checked once the size is determined. */
     private final Map<Integer, Long> provisionalDigests = new HashMap<>();
 
-    /** By size, the lineage versions of the other early audits that found enough sets. A later version needs an audit of what it has added. */
+    /**
+     * By size, the lineage versions of the other early audits that found enough sets. A later version needs an audit of what it has added. That
+     * may take a further round, so a mesh, which cannot break a promise, has no entries.
+     */
     private final Map<Integer, Integer> auditedVersions = new HashMap<>();
 
     /** The audits up to this size have been opened. */
@@ -101,7 +104,7 @@ final class Audits {
             shortSizes.set(audit.size());
         } else if (audit.isProvisional() && !shortSizes.get(audit.size())) {
             provisionalDigests.put(audit.size(), batch.getAuditDigest());
-        } else if (audit.isEarly() && !shortSizes.get(audit.size())) {
+        } else if (audit.isEarly() && !shortSizes.get(audit.size()) && !store.isMesh()) {
             auditedVersions.put(audit.size(), batch.getTemplate().getLineageVersion());
         }
         repeatShortAudit(audit.size(), determinedSize);

@@ -37,6 +37,7 @@ final class LineageStore {
     private int version;
     private int publishedClassCount;
     private boolean offersProbes;
+    private boolean isMesh;
     private Map<String, String> serviceDigests = Map.of();
     private List<ExportMessage> exports = List.of();
     private final @Nullable ByteString warmLineage;
@@ -70,6 +71,10 @@ final class LineageStore {
         return offersProbes;
     }
 
+    boolean isMesh() {
+        return isMesh;
+    }
+
     int getStateCount() {
         return stateCount;
     }
@@ -92,7 +97,8 @@ final class LineageStore {
         Observation parsed = SolverCodec.parseMessage(Observation.parser(), observation);
         int knownCount = stateCount + unpublished.getAttributeTestsCount();
         offersProbes |= parsed.getOffersProbes();
-        if (parsed.getExportsCount() > 0) {
+        if (parsed.getIsMesh()) {
+            isMesh = true;
             exports = parsed.getExportsList();
         }
         if (judgement.outcome() == Outcome.MISSING_EVIDENCE && !experiment.isProbe()) {
