@@ -69,6 +69,14 @@ final class ClassRewriter {
 
     private static final Pattern FAILING_FUTURE_METHOD =
             Pattern.compile("(completeExceptionally|failedFuture|failedStage)\\(Ljava/lang/Throwable;\\).*");
+    /** A method that may run a stage at once, and catches every error of it. */
+    private static final Pattern STAGE_METHOD = Pattern.compile(
+            "java/util/concurrent/Complet(ableFuture|ionStage)\\.\\w+\\(.*Ljava/(util/function/|lang/Runnable).*\\).*");
+
+    /** These return constants of an enum without a read of their static fields. */
+    private static final Pattern ENUM_LOOKUP_METHOD = Pattern.compile(
+            "java/lang/(Enum\\.valueOf|Class\\.getEnumConstants)|java/util/EnumSet\\.(allOf|complementOf|range)");
+
     private static final Pattern LOGGER_TYPE = Pattern.compile(
             "L(org/(slf4j|apache/(logging|log4j|commons/logging))/|java/util/logging/|java/lang/System\\$Logger).*");
 
@@ -77,6 +85,9 @@ final class ClassRewriter {
     private final MethodNode method;
     private final Scope scope;
     private final boolean hasAssertions;
+    /** Whether the class is an enum of the project, or the body of one of its constants. */
+    private final boolean isEnum;
+
     private boolean hasChanged;
 
     /** Selects the hooks of a class. */
@@ -92,10 +103,11 @@ final class ClassRewriter {
     }
 
     private ClassRewriter(
-            @Nullable ClassLoader loader, String className, MethodNode method, Scope scope, boolean hasAssertions) {
+            @Nullable ClassLoader loader, ClassNode owner, MethodNode method, Scope scope, boolean hasAssertions) {
         this.loader = loader;
         this.hasAssertions = hasAssertions;
-        this.className = className;
+        this.className = owner.name;
+        this.isEnum = scope == Scope.PROJECT && (owner.access & Opcodes.ACC_ENUM) != 0;
         this.method = method;
         this.scope = scope;
     }
@@ -110,7 +122,7 @@ final class ClassRewriter {
         boolean hasChanged = false;
         for (MethodNode method : node.methods) {
             if (method.instructions.size() > 0) {
-                hasChanged |= new ClassRewriter(loader, node.name, method, scope, hasAssertions).rewriteMethod();
+                hasChanged |= new ClassRewriter(loader, node, method, scope, hasAssertions).rewriteMethod();
             }
         }
         if (!hasChanged) {
@@ -142,7 +154,13 @@ final class ClassRewriter {
                 .map(block -> block.handler)
                 .distinct()
                 .forEach(this::rewriteCatchBlock);
-        if (className.equals(SOFT_COLLECTOR_CLASS)) {
+        if (isEnum && (method.access & Opcodes.ACC_STATIC) == 0 && !method.name.equals("<init>")) {
+            // A library, such as a parser, may have looked the constant up.
+            insertBefore(
+                    method.instructions.getFirst(),
+                    new VarInsnNode(Opcodes.ALOAD, 0),
+                    callHook(StateHooks.class, "recordEnumRead", "(" + OBJECT + ")V"));
+        } else if (className.equals(SOFT_COLLECTOR_CLASS)) {
             rewriteSoftCollector(method.instructions.getFirst());
         } else if ((method.access & (Opcodes.ACC_PUBLIC | Opcodes.ACC_STATIC)) == Opcodes.ACC_PUBLIC) {
             rewriteEntry(method.instructions.getFirst());
@@ -290,12 +308,27 @@ final class ClassRewriter {
             insertBefore(
                     call, new InsnNode(Opcodes.DUP), callHook(StateHooks.class, "recordThrow", "(" + OBJECT + ")V"));
         }
+        if (scope == Scope.PROJECT) {
+            rewriteReturn(call);
+        }
         Handle hook = call.getOpcode() == Opcodes.INVOKESPECIAL
                 ? null
                 : findClockHook(call.owner, call.name, call.desc, call.getOpcode() == Opcodes.INVOKESTATIC);
         if (hook != null) {
             method.instructions.set(call, callHook(ClockHooks.class, hook.getName(), hook.getDesc()));
             hasChanged = true;
+        }
+    }
+
+    private void rewriteReturn(MethodInsnNode call) {
+        String name = call.owner + "." + call.name;
+        if (STAGE_METHOD.matcher(name + call.desc).matches()) {
+            insertAfter(call, callHook(StateHooks.class, "checkCrash", "()V"));
+        } else if (ENUM_LOOKUP_METHOD.matcher(name).matches()
+                // The method values of an enum clones its array.
+                || (method.name.equals("values") && name.equals("[L" + className + ";.clone"))) {
+            insertAfter(
+                    call, new InsnNode(Opcodes.DUP), callHook(StateHooks.class, "recordEnumRead", "(" + OBJECT + ")V"));
         }
     }
 

@@ -17,7 +17,7 @@ record JdkCall(StackFrame callee, StackFrame caller) {
     /** These act for their caller. The rest of the JDK, such as its loggers and its input and output, keeps its threads and the real clock. */
     private static final Pattern API_CLASS = Pattern.compile(
             "java\\.(time\\.|util\\.(concurrent\\.|stream\\.|function\\.|[A-Z])|lang\\.((Virtual)?Thread|Iterable|System\\$)).*"
-                    + "|sun\\.util\\.(locale\\.|Buddhist).*");
+                    + "|sun\\.util\\.(locale\\.|Buddhist).*|jdk\\.internal\\.misc\\.ThreadFlock.*");
 
     private static final Pattern REFLECTION_CLASS =
             Pattern.compile("(java\\.lang\\.(invoke|reflect)|jdk\\.internal\\.reflect)\\..*");

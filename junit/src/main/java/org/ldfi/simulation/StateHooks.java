@@ -1,8 +1,10 @@
 package org.ldfi.simulation;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a run the state that no handler captures, and the assertions whose errors are caught. It is public only for instrumented code. */
@@ -20,6 +22,28 @@ public final class StateHooks {
         CallContext context = SimulationRun.CURRENT_CONTEXT.get();
         if (context != null && value != null && !context.isClient()) {
             context.getRun().sharedObjects.checkStaticValue(value);
+        }
+    }
+
+    /** As {@link #recordStaticRead}, for a constant of an enum, or an array or set of them. */
+    public static void recordEnumRead(@Nullable Object value) {
+        if (SimulationRun.CURRENT_CONTEXT.get() == null) {
+            return;
+        }
+        if (value instanceof Object[] constants) {
+            Stream.of(constants).forEach(StateHooks::recordStaticRead);
+        } else if (value instanceof Set<?> constants) {
+            constants.forEach(StateHooks::recordStaticRead);
+        } else {
+            recordStaticRead(value);
+        }
+    }
+
+    /** A future may have caught the error of a crash. Its fallbacks must not run. */
+    public static void checkCrash() {
+        CallContext context = SimulationRun.CURRENT_CONTEXT.get();
+        if (context != null && context.hasCrashed()) {
+            throw new MidRunCrashes.CrashError();
         }
     }
 

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.lineage.EvidenceChecker;
 import org.ldfi.model.Evidence;
 import org.ldfi.model.Experiment;
@@ -74,6 +77,39 @@ class MidRunCrashesTest {
 
         assertThatThrownBy(() -> target.run(new Experiment(1, Request.EMPTY, faults)))
                 .hasMessageContaining("no stable order");
+    }
+
+    @Test
+    void fallbackOfAFutureDoesNotRunAfterACrash() {
+        assertThat(listEventsUnderCrash((context, events) -> CompletableFuture.runAsync(
+                                () -> context.incrementCounter("orders"), Runnable::run)
+                        .whenComplete((result, error) -> events.add("unlocked"))))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure
+    void finallyBlockDoesNotRunAfterACrash() {
+        assertThat(listEventsUnderCrash((context, events) -> {
+                    try {
+                        context.incrementCounter("orders");
+                    } finally {
+                        events.add("unlocked");
+                    }
+                }))
+                .isEmpty();
+    }
+
+    private static List<String> listEventsUnderCrash(BiConsumer<CallContext, List<String>> handler) {
+        List<String> events = new ArrayList<>();
+        new SimulationTarget(simulation -> simulation
+                        .addService("shop", 1, context -> {
+                            handler.accept(context, events);
+                            return "ok";
+                        })
+                        .setClient(context -> callShop(context, "")))
+                .run(new Experiment(1, Request.EMPTY, FaultSet.parse(List.of("crash-before:shop@1#increment-1"))));
+        return events;
     }
 
     private static String callShop(CallContext context, String input) {
