@@ -10,7 +10,7 @@ An independent model tester of 0.6.0 left these leads. This is what became of ea
 | External entities in a part's `junit.xml` | Refuted. With an entity in each part's file, `report` on the campaign and on a part left the named file out of the combined one. It reads only files that it has just written. |
 | `failing-sets.bin` and `result.json` have no size limit | `result.json` is [read as a stream](bugs/links-lead-out-of-directory.md). A replaced `failing-sets.bin` that expands to 500 MB was refused for its checksum in 0.7 s. With a matching checksum, it would end the reader with the message on its heap, as an honest answer of that size does. No limit tells the two apart. |
 | A secret at the start of a Redis key | [Fixed](bugs/secret-split-before-mask.md). |
-| Control characters in the summary of parts, and in `replay` | The summary passes `sanitizeText`. `replay` still prints the C1 characters of a request. |
+| Control characters in the summary of parts, and in `replay` | Both pass `sanitizeText` (`ReceivedDirectoryTest.replayPrintsNoControlCharacterOfARequest`). |
 | A `Leave` without a worker name | Fixed (`LeaveRequestTest`). |
 | `cluster init --workers 1001` | Refuted as a bug. The enforced limit is 10,000 slots, and 1,000 workers is the size that was tested. |
 | The dashboard's 200 campaigns count parts | Fixed, since it [lists groups](bugs/dashboard-shows-one-part-as-campaign.md). |

@@ -97,7 +97,7 @@ final class ReplayCommand extends Subcommand {
                 checkVersion(directory, judgement);
             }
             getOut().println("Finding " + finding.id() + ": seed " + finding.seed() + ", request "
-                    + StoreJson.MAPPER.writeValueAsString(finding.request()));
+                    + Formats.sanitizeText(StoreJson.MAPPER.writeValueAsString(finding.request())));
             getOut().println("Faults: " + Formats.sanitizeText(finding.faults().toString()));
             ShowCommand.printReplayDiagnosis(directory, finding, trace, getOut());
             // The emulator's evidence and the wording of a target's failure are ldfi's own, and differ between its

@@ -120,6 +120,15 @@ class ReceivedDirectoryTest {
     }
 
     @Test
+    void replayPrintsNoControlCharacterOfARequest() throws IOException {
+        Path received = runCampaign("received", UNDIVIDED_MESH + "requests: [{tier: \"gold\\x9b2J\"}]\n");
+
+        assertThat(runLdfi("replay", received, findingId).out())
+                .contains("gold")
+                .doesNotContain(Character.toString(0x9b));
+    }
+
+    @Test
     void storedCommandDoesNotRun() throws IOException {
         Path received = directory.resolve("received");
         Path marker = directory.resolve("marker");
