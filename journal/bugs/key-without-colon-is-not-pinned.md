@@ -8,3 +8,6 @@
 - **Test:** `PinnedAcceptancesIT.anotherKeyWithoutAColonIsWorse`, `StatementsTest.keysWithoutAColonAreComparedByTheirFirstWords`, `FaultedCallsTest`.
 
 A key that starts with no word, and words after an id, are still not compared. Two keys have one digest with a chance of 1 in 65,536.
+
+**The fix caused a regression,** which an independent model tester found. A digest covers a user's name, so `profile_bob` as the friend of one night and the user of the next made an unchanged system `worse`.
+Digests are now compared only within one request (`FaultedCallsTest.keyDigestIsComparedOnlyWithinOneRequest`). The proxy computes them without knowing the request, so it cannot mask its attributes first.

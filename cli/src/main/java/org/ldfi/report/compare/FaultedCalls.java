@@ -46,9 +46,12 @@ public record FaultedCalls(List<Call> faulted, @Nullable List<Call> others, List
 
         /** The releases before 0.7.0 stored no call with a digest, so their pins cannot tell whether such a call is new. */
         private boolean isComparable(Call other) {
-            return name.equals(other.name)
-                    && template.contains(Exchange.KEY_DIGEST_PREFIX)
-                            == other.template.contains(Exchange.KEY_DIGEST_PREFIX);
+            return name.equals(other.name) && hasKeyDigest() == other.hasKeyDigest();
+        }
+
+        /** A digest may cover an attribute, so it identifies a call only within one request. */
+        private boolean hasKeyDigest() {
+            return template.contains(Exchange.KEY_DIGEST_PREFIX);
         }
 
         private Call maskKeyPrefix() {
@@ -143,7 +146,7 @@ public record FaultedCalls(List<Call> faulted, @Nullable List<Call> others, List
         }
         return faulted.stream()
                 .filter(call -> hasName(known.faulted, call) && !isKnown(call, known))
-                .filter(call -> isSameRequest || known.hasCall(call))
+                .filter(call -> isSameRequest || (known.hasCall(call) && !call.hasKeyDigest()))
                 .findFirst()
                 .map(call -> "it now also fails under a fault in '" + call.template + "'");
     }

@@ -22,6 +22,16 @@ class FaultedCallsTest {
                 .hasValue("it now also fails under a fault in '" + CART_KEY + "'");
     }
 
+    /** The two keys may be those of two users, who have swapped their roles in another request. */
+    @Test
+    void keyDigestIsComparedOnlyWithinOneRequest() {
+        FaultedCalls tonight = createCalls(CART_KEY);
+        FaultedCalls pinned = new FaultedCalls(createCalls(PRICE_KEY).faulted(), tonight.faulted(), List.of());
+
+        assertThat(tonight.findNewCall(pinned, false)).isEmpty();
+        assertThat(tonight.findNewCall(pinned, true)).isPresent();
+    }
+
     private static FaultedCalls createCalls(String... statements) {
         return new FaultedCalls(
                 Stream.of(statements)
