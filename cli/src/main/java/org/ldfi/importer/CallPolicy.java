@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.mesh.MeshLimits;
+import org.ldfi.mesh.Result;
 import org.ldfi.report.text.Formats;
 
 /** The timeouts, retries and limits that one tool applies to a call. The readers of configuration fill it. A new one changes nothing. */
@@ -39,6 +40,8 @@ final class CallPolicy {
     List<String> retriedResults = List.of();
     /** Whether the configuration leaves open which results it retries. */
     boolean hasAssumedResults;
+    /** Whether the status 500 is known not to be retried, so that a traced retry of another status does not stand for {@code error}. */
+    boolean excludesInternalErrors;
     /** Null if the tool does not select the replica. */
     @Nullable
     Boolean hasFailover;
@@ -115,17 +118,46 @@ final class CallPolicy {
 
     private void replaceTracedRetries(Map<String, Object> step, Collection<String> omissions) {
         long tracedCount = getNumber(step, "attempts");
-        if (tracedCount > attemptCount || (StepValues.isObserved(step, "attempts") && tracedCount < attemptCount)) {
+        List<String> finalResults = listFinalResults(step);
+        List<String> contradictedResults =
+                retriedResults.stream().filter(finalResults::contains).toList();
+        List<String> tracedResults = StepValues.listTexts(step, "retry_on").stream()
+                .filter(result -> !(excludesInternalErrors && result.equals(Result.ERROR.getLabel())))
+                .toList();
+        if (!tracedResults.equals(StepValues.listTexts(step, "retry_on"))) {
+            step.put("retry_on", ofConfigured(tracedResults, origin, true));
+        }
+        // A single attempt contradicts the configuration only if it ended with a failure that is to be retried.
+        boolean hasTracedLimit =
+                StepValues.isObserved(step, "attempts") && (tracedCount > 1 || !contradictedResults.isEmpty());
+        if (tracedCount > attemptCount || (hasTracedLimit && tracedCount < attemptCount)) {
             omissions.add(origin.formatLocation() + " gives " + step.get("call") + " " + attemptCount
                     + " attempts, but the traces show " + tracedCount + ", which the mesh has");
             return;
         }
         // Exception classes identify a result less precisely than the traces do.
         Set<String> results = new TreeSet<>(retriedResults);
-        results.addAll(StepValues.listTexts(step, "retry_on"));
+        results.addAll(tracedResults);
+        if (results.removeAll(contradictedResults)) {
+            omissions.add(origin.formatLocation() + " retries " + step.get("call") + " after " + contradictedResults
+                    + ", but the traces show no such retry, so the mesh has none");
+        }
         setRetries(step, ofConfigured(attemptCount, origin), results);
         setBackoff(step);
         limitDeadline(step, NO_TIMEOUT_MS);
+    }
+
+    /** Returns the failures that the traces of {@code step} show, and never with a retry. */
+    private static List<String> listFinalResults(Map<String, Object> step) {
+        List<String> tracedResults = StepValues.listTexts(step, "retry_on");
+        return StepValues.findValue(step, step.containsKey("retry_on") ? "retry_on" : "attempts")
+                .filter(SourcedValue::isObserved)
+                .stream()
+                .flatMap(value -> Result.FAILURES.stream()
+                        .map(Result::getLabel)
+                        .filter(result ->
+                                !SourcedValue.isAssumedFor(value.source(), result) && !tracedResults.contains(result)))
+                .toList();
     }
 
     /** Each attempt of the caller, which ends after {@code callerTimeoutMs}, holds all attempts of this tool. */

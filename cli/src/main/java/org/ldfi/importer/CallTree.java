@@ -18,9 +18,11 @@ final class CallTree {
     /**
      * A span that serves a request or starts a trace, with the attempts of its service below it, by their start.
      *
+     * @param work {@code span}, with the end and the failure of its listener if that outlasts it
      * @param hasDetachedAttempt whether an attempt of its service that belongs to no handler starts during {@code span}
      */
-    record Handler(TraceSpan span, List<Attempt> attempts, boolean isRoot, boolean hasDetachedAttempt) {}
+    record Handler(
+            TraceSpan span, TraceSpan work, List<Attempt> attempts, boolean isRoot, boolean hasDetachedAttempt) {}
 
     /**
      * @param client null if the caller's span is missing
@@ -83,7 +85,27 @@ final class CallTree {
         Long detachedStartUs = detachedStartsByService
                 .getOrDefault(span.service(), Collections.emptyNavigableSet())
                 .ceiling(span.startUs());
-        handlers.add(new Handler(span, attempts, isRoot, detachedStartUs != null && detachedStartUs < span.endUs()));
+        TraceSpan work = span.kind() == Kind.CONSUMER ? addListener(span) : span;
+        handlers.add(
+                new Handler(span, work, attempts, isRoot, detachedStartUs != null && detachedStartUs < work.endUs()));
+    }
+
+    /** Brave ends the span of a consumer at once, and records the listener in a local child. */
+    private TraceSpan addListener(TraceSpan consumer) {
+        List<TraceSpan> listeners = tree.getChildren(consumer).stream()
+                .filter(child -> child.kind() == Kind.INTERNAL
+                        && child.service().equals(consumer.service())
+                        && child.endUs() > consumer.endUs())
+                .toList();
+        if (listeners.isEmpty()) {
+            return consumer;
+        }
+        TraceSpan outcomeSpan = listeners.stream()
+                .filter(listener -> HandlerAnalysis.getOutcome(listener).isFailure())
+                .findFirst()
+                .orElse(consumer);
+        return consumer.withEnd(
+                listeners.stream().mapToLong(TraceSpan::endUs).max().orElseThrow(), outcomeSpan.tags());
     }
 
     /** A client's span with further ones below it, such as a call with its attempts, is no attempt itself, unless those are its phases. */

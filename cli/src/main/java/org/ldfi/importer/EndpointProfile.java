@@ -1,10 +1,12 @@
 package org.ldfi.importer;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** What the traces show of one endpoint. {@link TraceProfiler} fills it. Times are in microseconds. */
 final class EndpointProfile {
@@ -14,6 +16,9 @@ final class EndpointProfile {
     final LongSummaryStatistics ownTimesUs = new LongSummaryStatistics();
     /** The time of the successful calls that reached no traced handler. */
     final LongSummaryStatistics callTimesUs = new LongSummaryStatistics();
+
+    /** The operations, each with its peer, that one invocation has called successfully on several paths. */
+    final Set<String> iteratedOperations = new HashSet<>();
 
     /** How many traces began here, by their attributes. */
     final Map<Map<String, String>, Long> requestCounts = new LinkedHashMap<>();

@@ -58,8 +58,8 @@ final class HandlerAnalysis {
      */
     HandlerAnalysis(
             CallTree.Handler handler, @Nullable TraceSpan client, List<EndpointId> callees, EndpointProfile profile) {
-        this.handler = handler.span();
-        this.outcome = classifyHandler(handler.span(), client, profile);
+        this.handler = handler.work();
+        this.outcome = classifyHandler(handler.work(), client, profile);
         this.profile = profile;
         for (int index = 0; index < callees.size(); index++) {
             addAttempt(handler.attempts().get(index), callees.get(index));
@@ -103,7 +103,7 @@ final class HandlerAnalysis {
         isAmbiguous |= result != Result.OK && !span.hasEnd();
         String instance =
                 attempt.callees().isEmpty() ? "" : attempt.callees().get(0).instance();
-        String request = attempt.client() == null ? "" : span.findTag(SpanSummaries.STATEMENT, SpanSummaries.REQUEST);
+        String request = attempt.client() == null ? "" : identifyRequest(span);
         Chain chain = failedChainsByCallee.get(callee);
         // Another request to the same endpoint, such as a compensation, is no retry.
         if (chain != null && (request.isEmpty() || chain.request.isEmpty() || request.equals(chain.request))) {
@@ -154,6 +154,35 @@ final class HandlerAnalysis {
                 call.timeoutTimesUs.accept(span.getDurationUs());
             }
         }
+    }
+
+    /** Adds the operations that {@code handler} has called successfully on several paths to {@link EndpointProfile#iteratedOperations}. */
+    static void learnIterations(CallTree.Handler handler, EndpointProfile profile) {
+        Map<String, Integer> pathHashesByOperation = new HashMap<>();
+        for (Attempt attempt : handler.attempts()) {
+            TraceSpan client = attempt.client();
+            if (client != null && !getOutcome(client).isFailure()) {
+                Integer earlierHash = pathHashesByOperation.put(formatOperation(client), client.pathHash());
+                if (earlierHash != null && earlierHash != client.pathHash()) {
+                    profile.iteratedOperations.add(formatOperation(client));
+                }
+            }
+        }
+    }
+
+    private static String formatOperation(TraceSpan client) {
+        return client.findTag(SpanSummaries.PEER) + " " + client.name();
+    }
+
+    /**
+     * Returns the empty string if {@code client} describes no request. A retry may have a new id in its path, so ids count only if the
+     * endpoint iterates over them.
+     */
+    private String identifyRequest(TraceSpan client) {
+        String request = client.findTag(SpanSummaries.STATEMENT, SpanSummaries.REQUEST);
+        return request.isEmpty() || !profile.iteratedOperations.contains(formatOperation(client))
+                ? request
+                : request + " " + client.pathHash();
     }
 
     /** In a mesh, a handler that answers with a failure gives {@code error}, whatever its status. */

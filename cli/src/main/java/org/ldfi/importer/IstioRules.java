@@ -113,6 +113,10 @@ final class IstioRules {
                                 && cluster.matchNamespace(call.callee().service(), namespace) == Match.NO));
         Match match = Match.ofAll(
                 matchHost(rule.host(), namespace, call),
+                // The host of a DestinationRule is that of the route's destination.
+                resource.hasKind("VirtualService") && !rule.host().startsWith("*")
+                        ? cluster.matchCalledHost(call, rule.host())
+                        : Match.YES,
                 cluster.matchLabels(call.caller(), selector),
                 isExported,
                 isElsewhere ? Match.MAYBE : Match.YES);

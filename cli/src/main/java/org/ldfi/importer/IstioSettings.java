@@ -76,7 +76,9 @@ final class IstioSettings implements CallPolicy.Source {
                     caller, !GATEWAY_NAME.matcher(caller).matches())) {
                 match = Match.NO;
             } else if (tracedSidecars.containsKey(caller)) {
-                match = declared.equals(Optional.of(Match.NO)) ? Match.MAYBE : Match.YES;
+                match = declared.equals(Optional.of(Match.NO)) || cluster.hasOutboundExceptions(caller)
+                        ? Match.MAYBE
+                        : Match.YES;
             } else if (hasRule && declared.isEmpty()) {
                 omissions.add(
                         "a caller whose pods and Namespace have no label for injection is assumed to have an Istio sidecar if a rule applies to one of its calls");

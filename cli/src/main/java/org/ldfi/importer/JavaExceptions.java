@@ -73,6 +73,17 @@ final class JavaExceptions {
                 && !Strings.CS.startsWithAny(ignoredClass, "java", "jakarta.", "org.springframework.", "feign.");
     }
 
+    /** Returns whether there are {@code classNames}, and the status 500 throws none of them. */
+    static boolean excludesInternalErrors(List<String> classNames) {
+        return !classNames.isEmpty()
+                && classNames.stream()
+                        .allMatch(className -> List.of("NotImplemented", "BadGateway", "ServiceUnavailable")
+                                        .contains(getSimpleName(className))
+                                || findPossibleResults(className)
+                                        .filter(results -> !results.contains(ERROR))
+                                        .isPresent());
+    }
+
     /** Returns the failures that may throw {@code className}, unless this class does not know it. */
     static Optional<Set<Result>> findPossibleResults(String className) {
         String name = getSimpleName(className);

@@ -2,6 +2,8 @@ package org.ldfi.importer;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ final class KubernetesCluster {
     private final Map<String, List<ConfigNode>> resourcesByService = new HashMap<>();
 
     private final Map<String, String> servicesByHost = new HashMap<>();
+    private final Map<String, List<ConfigNode>> serviceResourcesByName;
     private final Map<String, List<ConfigNode>> namespacesByName;
 
     KubernetesCluster(List<ConfigNode> resources, Set<String> serviceNames, Collection<String> omissions) {
@@ -39,8 +42,9 @@ final class KubernetesCluster {
                         .computeIfAbsent(service, key -> new ArrayList<>())
                         .add(workload)));
         namespacesByName = groupByName(resources, "Namespace");
-        groupByName(resources, "Service")
-                .forEach((name, documents) -> addService(MeshNames.formatName(name), documents, omissions));
+        serviceResourcesByName = groupByName(resources, "Service");
+        serviceResourcesByName.forEach(
+                (name, documents) -> addService(MeshNames.formatName(name), documents, omissions));
         workloads.stream()
                 .filter(workload -> findService(workload).isEmpty()
                         && selectedWorkloadsByService.values().stream()
@@ -154,6 +158,55 @@ final class KubernetesCluster {
         return selectors.isEmpty() ? Stream.of(labels) : selectors.stream();
     }
 
+    /** Returns a Service behind {@code hosts} that selects pods of {@code service} by a further label, which a controller sets on some. */
+    Optional<ConfigNode> findPartialSelector(String service, Set<String> hosts) {
+        List<Workload> labelled = listServingWorkloads(service).stream()
+                .filter(workload -> !workload.podLabels().isEmpty())
+                .toList();
+        List<ConfigNode> named = hosts.stream()
+                .flatMap(host -> serviceResourcesByName.getOrDefault(host.split("\\.", 2)[0], List.of()).stream())
+                .toList();
+        return (named.isEmpty() ? listServices(service, hosts) : named)
+                .stream()
+                        .filter(resource -> {
+                            Map<String, String> selector = resource.readLabels("spec", "selector");
+                            return workloads.stream().noneMatch(workload -> workload.hasLabels(selector))
+                                    && labelled.stream()
+                                            .anyMatch(workload -> workload.mayGainLabels(selector)
+                                                    && (resource.getText("metadata", "name")
+                                                                    .contains(workload.name())
+                                                            || !Collections.disjoint(
+                                                                    selector.entrySet(),
+                                                                    workload.podLabels()
+                                                                            .entrySet())));
+                        })
+                        .min(Comparator.comparing(ConfigNode::formatLocation));
+    }
+
+    /**
+     * Returns whether {@code call} addresses {@code host}. A client may record the name of the traced service in place of a host, and a
+     * name that no Service has may be an alias.
+     */
+    Match matchCalledHost(TracedCall call, String host) {
+        if (call.hosts().isEmpty()) {
+            return Match.YES;
+        }
+        return Match.ofCases(call.hosts().stream().map(calledHost -> {
+            // Within a cluster, a name with two labels is that of a Service and its namespace.
+            String firstLabel = MeshNames.formatName(calledHost.split("\\.", 2)[0]);
+            String name = calledHost.matches("[^.]+\\.[^.]+") && !calledHost.equals(host)
+                    ? firstLabel
+                    : MeshNames.formatHostName(calledHost);
+            if (name.equals(MeshNames.formatHostName(host))) {
+                return Match.YES;
+            }
+            if (servicesByHost.containsKey(name)) {
+                return Match.NO;
+            }
+            return name.equals(call.callee().service()) ? Match.YES : Match.MAYBE;
+        }));
+    }
+
     /** Returns the Services and workloads of {@code service}. */
     Stream<ConfigNode> listResources(String service) {
         return Stream.concat(
@@ -220,11 +273,30 @@ final class KubernetesCluster {
                 : Optional.of(Match.ofCases(cases.stream().map(match -> match.orElse(Match.YES))));
     }
 
-    private Optional<Match> findSidecar(Workload workload) {
+    /** Returns whether an annotation may keep a sidecar of {@code service} from intercepting a call. */
+    boolean hasOutboundExceptions(String service) {
+        return listCallingWorkloads(service).stream().anyMatch(KubernetesCluster::hasOutboundExceptions);
+    }
+
+    /** An empty list of included ranges turns the interception off, and included ports only add to those ranges. */
+    private static boolean hasOutboundExceptions(Workload workload) {
+        return readAnnotations(workload).entrySet().stream()
+                .anyMatch(entry -> entry.getKey().equals("traffic.sidecar.istio.io/includeOutboundIPRanges")
+                        ? !entry.getValue().equals("*")
+                        : entry.getKey().startsWith("traffic.sidecar.istio.io/excludeOutbound")
+                                && !entry.getValue().isEmpty());
+    }
+
+    private static Map<String, String> readAnnotations(Workload workload) {
         Map<String, String> annotations = new HashMap<>();
         workload.layers()
                 .forEach(layer -> layer.readLabels("spec", "template", "metadata", "annotations")
                         .forEach(annotations::putIfAbsent));
+        return annotations;
+    }
+
+    private Optional<Match> findSidecar(Workload workload) {
+        Map<String, String> annotations = readAnnotations(workload);
         List<Map<String, String>> namespaces = namespacesByName.getOrDefault(workload.namespace(), List.of()).stream()
                 .map(resource -> resource.readLabels("metadata", "labels"))
                 .toList();
@@ -243,9 +315,7 @@ final class KubernetesCluster {
                         || namespaces.stream().anyMatch(labels -> "disabled".equals(labels.get("istio-injection"))))) {
             return Optional.of(Match.NO);
         }
-        if (annotations.entrySet().stream()
-                        .anyMatch(entry -> entry.getKey().matches("traffic\\.sidecar\\.istio\\.io/\\w+Outbound\\w+")
-                                && !List.of("", "*").contains(entry.getValue()))
+        if (hasOutboundExceptions(workload)
                 || workload.podLabels()
                         .getOrDefault("istio.io/dataplane-mode", "")
                         .equals("ambient")) {

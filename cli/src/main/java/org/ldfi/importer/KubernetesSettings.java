@@ -104,6 +104,21 @@ final class KubernetesSettings {
                         service.put("owner", SourcedValue.ofConfigured(MeshNames.formatName(owner.getText()), owner)));
     }
 
+    /** Leaves the callee of {@code call} one replica if its Service selects only some pods. Call it after {@link #applyWorkloads}. */
+    void applyPartialSelector(TracedCall call) {
+        String name = call.callee().service();
+        cluster.findPartialSelector(name, call.hosts()).ifPresent(resource -> {
+            Map<String, Object> service = Objects.requireNonNull(services.get(name));
+            service.put("replicas", SourcedValue.ofConfigured(1, resource, true));
+            List<String> zones = StepValues.listTexts(service, "zones");
+            if (!zones.isEmpty()) {
+                service.put("zones", SourcedValue.ofConfigured(zones.subList(0, 1), resource, true));
+            }
+            omissions.add(resource.formatLocation()
+                    + ": the Service selects a label that no pod template has, so it is assumed to select one pod");
+        });
+    }
+
     private void setReplicas(String name, Map<String, Object> service, Replicas replicas) {
         service.put("replicas", SourcedValue.ofConfigured(replicas.count(), replicas.origin(), replicas.isAssumed()));
         List<String> tracedZones = StepValues.listTexts(service, "zones");
@@ -175,9 +190,14 @@ final class KubernetesSettings {
                             .count()
                     > 1;
         }
+        List<String> zones = placement.listZones(countsByWorkload);
         return new Replicas(
-                countsByWorkload.values().stream().mapToLong(Integer::longValue).sum(),
-                placement.listZones(countsByWorkload),
+                zones.isEmpty()
+                        ? countsByWorkload.values().stream()
+                                .mapToLong(Integer::longValue)
+                                .sum()
+                        : zones.size(),
+                zones,
                 countsByWorkload.keySet().iterator().next().getOrigin(),
                 isAssumed);
     }

@@ -115,6 +115,7 @@ final class MeshConfiguration {
                                 ? subsetsByService.get(name)
                                 : cluster.listSelectors(name, Set.of(), Map.of())
                                         .toList()));
+        steps.forEach(step -> workloads.applyPartialSelector(step.call()));
         for (CallStep step : steps) {
             String caller = step.call().caller();
             // A request passes the tools in this order.

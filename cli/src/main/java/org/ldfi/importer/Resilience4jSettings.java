@@ -38,6 +38,7 @@ final class Resilience4jSettings implements CallPolicy.Source {
 
     private static final Pattern INSTANCE_PROPERTY =
             Pattern.compile("\\w+\\.(\\w+)\\.(?:instances|backends)\\.([^.]+).*");
+    private static final Pattern INSTANCE_NAME = Pattern.compile("\\.(?:instances|backends|configs)\\.[^.]+");
     /** Matches the normalized names of the properties that may change how a call fails. */
     private static final Pattern RELEVANT_PROPERTY = Pattern.compile(
             "(?!.*(?:health|eventconsumer|writablestacktrace|metrics))(?:resilience4j|hystrix|spring\\.config\\.import|.*(?:ribbon|retr[yi]|timeout|circuitbreaker|loadbalancer)).*");
@@ -108,6 +109,10 @@ final class Resilience4jSettings implements CallPolicy.Source {
         List<CallPolicy> policies = new ArrayList<>();
         if (!instances.isEmpty()) {
             policies.addAll(List.of(readPolicy(instances, call, false), readPolicy(instances, call, true)));
+            if (instances.stream().anyMatch(Instance::hasNamedConfig)) {
+                policies.add(readPolicy(
+                        instances.stream().map(Instance::inheritNamedConfig).toList(), call, false));
+            }
         }
         findDefaultConfig(TIME_LIMITER)
                 .filter(origin -> call.getProtocol() != Protocol.OTHER
@@ -143,7 +148,7 @@ final class Resilience4jSettings implements CallPolicy.Source {
 
     private void addInstance(Instance instance, TracedCall call, boolean isVersionOne, CallPolicy policy) {
         switch (instance.module) {
-            case "retry" -> readRetry(instance, isVersionOne, policy);
+            case "retry" -> readRetry(instance, call, isVersionOne, policy);
             case TIME_LIMITER -> {
                 long timeoutMs =
                         instance.readValue("timeoutDuration", SpringProperties::readDurationMs, DEFAULT_TIMEOUT_MS);
@@ -182,7 +187,7 @@ final class Resilience4jSettings implements CallPolicy.Source {
                 .orElse(defaultOrder);
     }
 
-    private void readRetry(Instance instance, boolean isVersionOne, CallPolicy policy) {
+    private void readRetry(Instance instance, TracedCall call, boolean isVersionOne, CallPolicy policy) {
         int attemptCount = instance.readValue(
                 isVersionOne && instance.hasValue("maxRetryAttempts") ? "maxRetryAttempts" : "maxAttempts",
                 node -> node.getYaml().asInteger(1, MeshLimits.MAX_ATTEMPTS),
@@ -203,6 +208,10 @@ final class Resilience4jSettings implements CallPolicy.Source {
                 .map(Result::getLabel)
                 .toList();
         policy.attemptCount = attemptCount;
+        policy.excludesInternalErrors = !call.errorStatuses().contains("500")
+                && !instance.hasValue("retryExceptionPredicate")
+                && JavaExceptions.excludesInternalErrors(
+                        properties.splitValues(instance.listValues("retryExceptions"), omissions));
     }
 
     private Set<Result> listRetriedResults(Instance instance, CallPolicy policy) {
@@ -261,16 +270,27 @@ final class Resilience4jSettings implements CallPolicy.Source {
 
     @Override
     public void reportUnusedSettings() {
-        properties.reportUnreadProperties(RELEVANT_PROPERTY.asMatchPredicate(), omissions);
+        properties.reportUnreadProperties(
+                name -> RELEVANT_PROPERTY
+                        .matcher(INSTANCE_NAME.matcher(name).replaceFirst(""))
+                        .matches(),
+                omissions);
     }
 
     /** An instance inherits from its chain of {@code baseConfig}s, which ends with the config {@code default}. */
     private final class Instance {
         final String module;
         final ConfigNode origin;
+        private final String instancePrefix;
         private final Set<String> prefixes = new LinkedHashSet<>();
 
         Instance(String module, String instancePrefix, ConfigNode origin) {
+            this(module, instancePrefix, origin, "default");
+        }
+
+        /** @param firstConfigName the config from which the instance inherits if it has no {@code baseConfig} */
+        private Instance(String module, String instancePrefix, ConfigNode origin, String firstConfigName) {
+            this.instancePrefix = instancePrefix;
             this.module = module;
             this.origin = origin;
             String configPrefix = PREFIX + "." + module + ".configs.";
@@ -287,11 +307,26 @@ final class Resilience4jSettings implements CallPolicy.Source {
                                         .orElse(value)
                                         .getYaml()
                                         .asString())
-                                .orElse("default");
+                                .orElse(prefixes.size() == 1 ? firstConfigName : "default");
                 if (base.isPresent() && properties.peekValues(prefix).isEmpty()) {
                     throw base.get().getYaml().createError("'baseConfig' names no entry of 'configs'");
                 }
             }
+        }
+
+        private String getName() {
+            return instancePrefix.substring(instancePrefix.lastIndexOf('.') + 1);
+        }
+
+        boolean hasNamedConfig() {
+            return !properties
+                    .peekValues(PREFIX + "." + module + ".configs." + getName())
+                    .isEmpty();
+        }
+
+        /** From version 2.3 on, an instance without a {@code baseConfig} inherits from the config of its own name. */
+        Instance inheritNamedConfig() {
+            return new Instance(module, instancePrefix, origin, getName());
         }
 
         /** Marks the inherited values as read too. */

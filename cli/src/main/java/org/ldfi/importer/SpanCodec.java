@@ -68,7 +68,10 @@ final class SpanCodec {
             }
         }
         output.writeStrings(span.traceId(), span.id(), span.parentId());
-        output.reserveBytes(2 * Long.BYTES).putLong(span.startUs()).putLong(span.endUs());
+        output.reserveBytes(2 * Long.BYTES + Integer.BYTES)
+                .putLong(span.startUs())
+                .putLong(span.endUs())
+                .putInt(span.pathHash());
     }
 
     /** Adds all spans of {@code input} to {@code spans}. Several may share one map of tags. */
@@ -86,7 +89,8 @@ final class SpanCodec {
                     description.name(),
                     input.getLong(),
                     input.getLong(),
-                    description.tags()));
+                    description.tags(),
+                    input.getInt()));
         }
     }
 

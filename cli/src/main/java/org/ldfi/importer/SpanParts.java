@@ -90,6 +90,7 @@ final class SpanParts {
                 StringUtils.defaultIfEmpty(span.name(), part.name()),
                 startUs,
                 endUs,
-                tags);
+                tags,
+                span.pathHash());
     }
 }

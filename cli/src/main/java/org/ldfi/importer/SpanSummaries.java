@@ -153,7 +153,8 @@ final class SpanSummaries {
                 findOperation(span, kind, request, tags),
                 span.startUs(),
                 span.endUs(),
-                tags);
+                tags,
+                request.path().hashCode());
     }
 
     /** Returns the length of the scheme and the authority, or 0 if {@code url} has none. */

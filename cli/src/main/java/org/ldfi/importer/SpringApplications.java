@@ -62,6 +62,7 @@ final class SpringApplications {
                 .sorted(Comparator.comparingInt(Document::rank))
                 .toList();
         Map<String, Map<Path, List<Document>>> documentsByOwner = new TreeMap<>();
+        List<Document> unownedDocuments = new ArrayList<>();
         for (Document document : documents) {
             if (!document.profiles().isEmpty()) {
                 omissions.add(
@@ -74,7 +75,21 @@ final class SpringApplications {
                                     .computeIfAbsent(owner, key -> new TreeMap<>())
                                     .computeIfAbsent(document.directory(), key -> new ArrayList<>())
                                     .add(document),
-                            () -> omissions.add(ConfigFiles.describeMissingOwner(document.node())));
+                            () -> unownedDocuments.add(document));
+        }
+        // In a repository of Spring Cloud Config, the default files apply to each service with a file beside them,
+        // which overrides them.
+        for (int index = unownedDocuments.size() - 1; index >= 0; index--) {
+            Document shared = unownedDocuments.get(index);
+            List<List<Document>> groups = documentsByOwner.values().stream()
+                    .flatMap(groupsByDirectory -> Stream.ofNullable(groupsByDirectory.get(shared.directory())))
+                    .filter(group -> shared.isDefaultFile()
+                            && listNames(shared, documents).isEmpty())
+                    .toList();
+            groups.forEach(group -> group.add(0, shared));
+            if (groups.isEmpty()) {
+                omissions.add(ConfigFiles.describeMissingOwner(shared.node()));
+            }
         }
         Map<String, List<SpringProperties>> propertiesByOwner = new TreeMap<>();
         documentsByOwner.forEach((owner, documentsByDirectory) -> {

@@ -116,6 +116,9 @@ final class TraceProfiler {
             if (HandlerAnalysis.getOutcome(handler.span()) == SpanOutcome.OK) {
                 getProfile(endpoint).hasSuccessStatus = true;
             }
+            if (handler.attempts().size() > 1) {
+                HandlerAnalysis.learnIterations(handler, getProfile(endpoint));
+            }
         }
         attributes.addTrace(handlers);
     }

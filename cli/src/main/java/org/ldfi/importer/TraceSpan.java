@@ -12,6 +12,7 @@ import java.util.Set;
  * @param endUs 0 if it is unknown
  * @param instance the process or host that recorded the span
  * @param tags the attributes; the callee that a client names is under {@code peer.service}
+ * @param pathHash in a summary, the hash of the whole path. It is no tag, since spans with different ids share their tags
  */
 record TraceSpan(
         String traceId,
@@ -23,7 +24,8 @@ record TraceSpan(
         String name,
         long startUs,
         long endUs,
-        Map<String, String> tags) {
+        Map<String, String> tags,
+        int pathHash) {
     /** Marks a failed span unless it is {@code false}. It may hold a message. */
     static final String ERROR_TAG = "error";
 
@@ -53,6 +55,20 @@ record TraceSpan(
     /** These run in the process of their caller. */
     private static final Set<String> EMBEDDED_DATABASES = Set.of("derby", "h2", "h2database", "hsqldb", "sqlite");
 
+    TraceSpan(
+            String traceId,
+            String id,
+            String parentId,
+            Kind kind,
+            String service,
+            String instance,
+            String name,
+            long startUs,
+            long endUs,
+            Map<String, String> tags) {
+        this(traceId, id, parentId, kind, service, instance, name, startUs, endUs, tags, 0);
+    }
+
     enum Kind {
         CLIENT,
         SERVER,
@@ -81,11 +97,17 @@ record TraceSpan(
     }
 
     TraceSpan withParentId(String newParentId) {
-        return new TraceSpan(traceId, id, newParentId, kind, service, instance, name, startUs, endUs, tags);
+        return new TraceSpan(traceId, id, newParentId, kind, service, instance, name, startUs, endUs, tags, pathHash);
     }
 
     TraceSpan withNames(String newService, String newName) {
-        return new TraceSpan(traceId, id, parentId, kind, newService, instance, newName, startUs, endUs, tags);
+        return new TraceSpan(
+                traceId, id, parentId, kind, newService, instance, newName, startUs, endUs, tags, pathHash);
+    }
+
+    TraceSpan withEnd(long newEndUs, Map<String, String> newTags) {
+        return new TraceSpan(
+                traceId, id, parentId, kind, service, instance, name, startUs, newEndUs, newTags, pathHash);
     }
 
     boolean hasEnd() {

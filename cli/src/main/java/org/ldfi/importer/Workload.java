@@ -65,6 +65,13 @@ record Workload(List<ConfigNode> layers, String name, String namespace, Map<Stri
         return podLabels.entrySet().containsAll(labels.entrySet());
     }
 
+    /** Returns whether the template contradicts none of {@code labels}. */
+    boolean mayGainLabels(Map<String, String> labels) {
+        return labels.entrySet().stream()
+                .allMatch(label ->
+                        podLabels.getOrDefault(label.getKey(), label.getValue()).equals(label.getValue()));
+    }
+
     Optional<ConfigNode> findNode(String... keys) {
         return layers.stream().flatMap(layer -> layer.findNode(keys).stream()).findFirst();
     }

@@ -18,6 +18,9 @@ import org.ldfi.mesh.MeshLimits;
 
 /** Finds the zones of Kubernetes workloads from their scheduling constraints. It selects the most uneven placement that they allow. */
 final class ZonePlacement {
+    /** Stands for a required anti-affinity, which is stricter than any {@code maxSkew}: no zone gets a second pod. */
+    private static final int ANTI_AFFINITY_SKEW = 0;
+
     /** Orders placements by the number of their zones. */
     static final Comparator<List<String>> SPREAD_ORDER = Comparator.<List<String>>comparingInt(
                     zones -> Set.copyOf(zones).size())
@@ -79,7 +82,7 @@ final class ZonePlacement {
         }
     }
 
-    /** Returns the zone of each replica of the workloads, or an empty list unless each has a binding constraint on zones. */
+    /** Returns the zone of each replica of the workloads that can run, or an empty list unless each has a binding constraint on zones. */
     List<String> listZones(Map<Workload, Integer> countsByWorkload) {
         Set<Workload> group = countsByWorkload.keySet();
         long totalCount =
@@ -93,7 +96,14 @@ final class ZonePlacement {
                 .distinct()
                 .toList();
         if (sharedConstraints.size() == 1 && sharedConstraints.get(0).maxSkew().isPresent()) {
-            return placeReplicas(sharedConstraints.get(0), (int) totalCount, origin);
+            List<String> placed = placeReplicas(sharedConstraints.get(0), (int) totalCount, origin);
+            List<String> distinctZones = placed.stream().distinct().toList();
+            if (sharedConstraints.get(0).maxSkew().get() != ANTI_AFFINITY_SKEW || distinctZones.equals(placed)) {
+                return placed;
+            }
+            omissions.add(origin.formatLocation() + ": anti-affinity allows one replica in each of the "
+                    + distinctZones.size() + " known zones, so the others stay pending");
+            return distinctZones;
         }
         List<String> zones = new ArrayList<>();
         countsByWorkload.forEach((workload, count) ->
@@ -123,7 +133,8 @@ final class ZonePlacement {
         while (placement.size() < replicaCount) {
             int minCount = Arrays.stream(podCounts).min().orElseThrow();
             int index = 0;
-            while (podCounts[index] - minCount >= constraints.maxSkew().orElse(replicaCount)) {
+            while (podCounts[index] - minCount
+                    >= Math.max(1, constraints.maxSkew().orElse(replicaCount))) {
                 index++;
             }
             podCounts[index]++;
@@ -173,7 +184,7 @@ final class ZonePlacement {
             if (coversGroup(term, workload, group)
                     && (namespaces.isEmpty() || namespaces.contains(workload.namespace()))
                     && !term.hasUnreadKeys()) {
-                skews.add(1);
+                skews.add(ANTI_AFFINITY_SKEW);
             } else if (group.size() == 1) {
                 term.markUnread();
             }

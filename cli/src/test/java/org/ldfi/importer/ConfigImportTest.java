@@ -222,7 +222,7 @@ class ConfigImportTest {
             topologySpreadConstraints: [{topologyKey: ZONE, maxSkew: 1}] | a b c a
             topologySpreadConstraints: [{topologyKey: ZONE, maxSkew: 2}] | a a b b
             topologySpreadConstraints: [{topologyKey: ZONE, whenUnsatisfiable: ScheduleAnyway}] |
-            affinity: {podAntiAffinity: {REQUIRED: [{topologyKey: ZONE}]}} | a b c a
+            affinity: {podAntiAffinity: {REQUIRED: [{topologyKey: ZONE}]}} | a b c
             affinity: {nodeAffinity: {REQUIRED: {nodeSelectorTerms: [{matchExpressions: [{key: ZONE, operator: In, values: [c, b]}]}]}}} | b b b b
             """)
     void aWorkloadGetsTheMostUnevenPlacementThatItsConstraintsAllow(String constraints, String expectedZones)
