@@ -99,8 +99,8 @@ The first checker needed two changed lines, because `Finding` has other members.
 ## What stands in the way
 
 - **The listings of size 3.** Four of the six unseen meshes had used 28,000 to 46,000 CPU s when 30 minutes on 64 to 72 cores ended, and first-night-saga 40,000 after 20 of its 24 minutes. How much they need is unknown.
-- **Repeated listings.** linkedin-parseq used 106,000 CPU s, nearly all in three listings of witnesses with 168,000, 155,000 and over 120,000 jobs. Each later one should search only the deferred families. I suspect
-  that those passed `DeferredFamilies.MAX_BYTES`, and did not check. aws-cells spent 10,000 of its 18,300 CPU s on early enumerations that the last one repeated.
+- **Repeated listings.** linkedin-parseq used 106,000 CPU s, nearly all in three listings of witnesses with 168,000, 155,000 and over 120,000 jobs. Each later one should search only the deferred families. Those
+  [pass their memory limit](bugs/deferred-families-dropped.md). aws-cells spent 10,000 of its 18,300 CPU s on early enumerations that the last one repeated.
 - **Planning jobs still pass 10 s while workers are idle:** up to 16 CPU s on aws-cells, and 10.6 on first-night-regional. The packer has no work limit.
 - **Long timeouts.** telecom-billing needs only 7,500 CPU s, but 14 rounds of runs with timeouts of up to two minutes.
 - Sizes 2 and 3 each have their own last rounds, and the findings of size 3 are confirmed after them.
