@@ -63,12 +63,11 @@ final class ClassRewriter {
 
     private static final Pattern UNSUPPORTED_POLICY_METHOD =
             Pattern.compile(".*/(\\w+RateLimiter\\.(acquire|reserve)Permission|FixedThreadPoolBulkhead\\.submit)");
-    /** A method such as {@code Optional.orElseThrow}, with its descriptor. Its class need not have hooks. */
     private static final Pattern SUPPLIED_THROW_METHOD =
-            Pattern.compile("\\w*[oO]r(Else)?Throw\\(.*Ljava/util/function/Supplier;\\).*");
+            Pattern.compile("java/util/Optional(Int|Long|Double)?\\.orElseThrow\\(" + SUPPLIER + "\\).*");
 
-    private static final Pattern FAILING_FUTURE_METHOD =
-            Pattern.compile("(completeExceptionally|failedFuture|failedStage)\\(Ljava/lang/Throwable;\\).*");
+    private static final String FUTURE_CLASS = "java/util/concurrent/CompletableFuture";
+
     /** A method that may run a stage at once, and catches every error of it. */
     private static final Pattern STAGE_METHOD = Pattern.compile(
             "java/util/concurrent/Complet(ableFuture|ionStage)\\.\\w+\\(.*Ljava/(util/function/|lang/Runnable).*\\).*");
@@ -301,12 +300,12 @@ final class ClassRewriter {
 
     private void rewriteCall(MethodInsnNode call) {
         if (hasAssertions
-                && SUPPLIED_THROW_METHOD.matcher(call.name + call.desc).matches()) {
+                && SUPPLIED_THROW_METHOD
+                        .matcher(call.owner + "." + call.name + call.desc)
+                        .matches()) {
             insertBefore(call, callHook(StateHooks.class, "watchSupplier", "(" + SUPPLIER + ")" + SUPPLIER));
-        } else if (scope == Scope.PROJECT
-                && FAILING_FUTURE_METHOD.matcher(call.name + call.desc).matches()) {
-            insertBefore(
-                    call, new InsnNode(Opcodes.DUP), callHook(StateHooks.class, "recordThrow", "(" + OBJECT + ")V"));
+        } else if (scope == Scope.PROJECT && call.owner.equals(FUTURE_CLASS)) {
+            rewriteFutureFailure(call);
         }
         if (scope == Scope.PROJECT) {
             rewriteReturn(call);
@@ -317,6 +316,16 @@ final class ClassRewriter {
         if (hook != null) {
             method.instructions.set(call, callHook(ClockHooks.class, hook.getName(), hook.getDesc()));
             hasChanged = true;
+        }
+    }
+
+    private void rewriteFutureFailure(MethodInsnNode call) {
+        if (call.name.equals("failedFuture") || call.name.equals("failedStage")) {
+            insertBefore(
+                    call, new InsnNode(Opcodes.DUP), callHook(StateHooks.class, "recordThrow", "(" + OBJECT + ")V"));
+        } else if (call.name.equals("completeExceptionally")) {
+            insertBefore(call, new InsnNode(Opcodes.DUP_X1));
+            insertAfter(call, callHook(StateHooks.class, "recordCompletion", "(" + OBJECT + "Z)Z"));
         }
     }
 

@@ -85,6 +85,14 @@ public final class StateHooks {
         }
     }
 
+    /** Records {@code failure} as thrown if it has completed a future, and returns {@code hasCompleted}. */
+    public static boolean recordCompletion(@Nullable Object failure, boolean hasCompleted) {
+        if (hasCompleted) {
+            recordThrow(failure);
+        }
+        return hasCompleted;
+    }
+
     /** Returns a supplier that records the result of {@code supplier} as thrown. */
     public static @Nullable Supplier<?> watchSupplier(@Nullable Supplier<?> supplier) {
         if (supplier == null || SimulationRun.CURRENT_CONTEXT.get() == null) {
