@@ -39,8 +39,9 @@ The large meshes have three alternative archives, 409 findings and 512 request c
 | 9.1 billion sets in about 20 million nodes, embedded, the same cores, one run | 28 s from the end of the search to the end of the command: 2 s to decode, 16 s to unite, 3 s to write, and 7 s for the reports |
 | Three coordinators, 32 idle cores, `--max-duration 60s`, three alternating runs: before | Entries of up to 7.3 s, and `cluster-unavailable` with 0 experiments |
 | The same, after | No entry took 1 s. `max-duration` with 409 findings and 3.5 to 3.7 billion sets. `export` gave the same counts, in 18 to 23 s and about 3 GiB. |
+| 112 million sets, three coordinators with heaps of 1 GiB, all on 4 cores | No entry took 1 s. Complete and exact after 63 s, with 1.1 GiB in the client; `export` took 11 s. With `--max-duration 45s`, `run` ended after 44.3 s with the cluster's counts. |
 
-In the last case the search stopped after 16 to 18 s, and `run` ended after 33 to 36 s. The reserve is sized for a busy machine, so an idle one leaves
+In the case of 60 s the search stopped after 16 to 18 s, and `run` ended after 33 to 36 s. The reserve is sized for a busy machine, so an idle one leaves
 time unused.
 
 ## Wrong guesses

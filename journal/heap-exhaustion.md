@@ -38,8 +38,38 @@ kept logging it, because it held the replaced campaign object.
 before any error. The campaign then ended with `limit-exceeded`, 161 experiments and 3 findings, but one coordinator exited, because the error had also hit the thread of its log. The next try let a selection that cannot fit throw the error itself, at one set for each KiB of the heap. The same campaign then ended after 20 s, no coordinator exited, and another campaign finished beside it. After a kill of all three, the cluster was healthy in 22 s.
 But a selection just under that limit [ended the coordinator](bugs/selection-limit-by-heap.md), so the fixed limit of 200,000 sets is back.
 
+## Limits that act before the heap is full
+
+The guard acts only after the collector has given up. `SizeLimit` counted the definition and the stored bytes, so the next step was to measure what else a search holds. Each row is the heap that was freed by dropping one search.
+
+| campaign | stored | requested runs | held |
+| --- | --- | --- | --- |
+| playback, first-night-dubbo and istio-layered, guarded | 8 to 12 MB | under 50 | 7 to 10 MB |
+| playback-small, inferred | 5 MB | 17 | 16 MB |
+| playback, whole-run for 200 workers | 1 MB | 12,800 | 25 MB |
+| A mesh of 40 calls with `--confirm 9000`, before its sets are reported | 0.1 MB | 10 | 11 MB |
+
+So results are covered, but runs and selected sets that await a result were not. They now count 1 kB each, toward a second limit of half the heap.
+
+| option | judgement |
+| --- | --- |
+| The leader ends the largest campaign when the live heap passes a threshold | Not built. G1 knows the live size only after a full collection, and an end frees nothing that ended campaigns hold, so it could end every campaign in turn. |
+| A limit on the sum, checked by the state machine | Not built. A replica that has lost one search would get another sum, and end other campaigns. |
+| The leader logs a stop when the estimates pass the limit | Chosen. The campaign keeps its whole result. But one answer can select 200,000 sets before any stop. |
+| Each entry carries the heap that the leader has free, and a selection beyond that ends its campaign | Chosen too. It needs no state, every replica and every replay gets the same value, and a resume with a larger heap continues. |
+
+**Wrong guess: 2 kB for a requested run,** from the third row. 32 such campaigns ran on a real coordinator in 459 MB, which is 1.1 kB for each run, so that figure would have ended campaigns that fit.
+
+Each row below is one run on four busy cores, with `--confirm 1900` on a mesh of 8 million sets in 101 findings.
+
+| case | before | after |
+| --- | --- | --- |
+| One campaign, `--memory-mib 400` | The coordinator exited. | `limit-exceeded`, complete up to 2 faults. Another team's campaign passed. |
+| Seven campaigns, `--memory-mib 900` | One entry took 27 s, and `status` and another team's campaign failed. | Six ended and one went on, with one coordinator and with three. No `OutOfMemoryError`; the longest entry took 3.7 s. |
+| One campaign, `--memory-mib 1464` | | It goes on. |
+
 ## What stays
 
-- A cause that nobody has found stalls the cluster until the collector gives up, and can still end a coordinator through another thread. And the campaign whose entry fails need not be the one that filled the heap.
-- The campaign keeps only one failing set for each finding.
-- A follower with the mark does not see a late result retract a recorded end. A resume that is logged before the new end record gives other campaigns different worker shares there.
+- The limits follow the leader's heap and an estimate. A coordinator with less memory, several large selections in one entry, or a cause that nobody has found can still fill a heap. That stalls the coordinator until the
+  collector gives up, and can end it through another thread. And the campaign whose entry fails need not be the one that filled the heap.
+- A campaign that the guard ends keeps only one failing set for each finding.

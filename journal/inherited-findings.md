@@ -47,7 +47,7 @@ Two further ways were considered, and the second was built.
 | option | result |
 | --- | --- |
 | Eliminate: of the candidates of a complete size, those without a result are the unanswered ones. | Not built. It holds only for the whole-run search and only for complete sizes. Within a size, a set that has not run yet looks the same. |
-| Let the old search resolve the ids. | Chosen. The operator has that release, and its snapshot holds the results. `TrialUpgrade` replays the entries after the snapshot if one has such an attempt, and the coordinator refuses the log if a task has three. The test upgrades after every entry, and the check fires exactly when an experiment or a finding would be lost. |
+| Let the old search resolve the ids. | Chosen. The operator has that release, and its snapshot holds the results. `TrialUpgrade` replays the entries after the snapshot if one has such an attempt, and the coordinator refuses the log if a task has three. The test upgrades after every entry, and the check fires exactly when an experiment or a finding would be lost. It exempts [the seconds of a clean stop](bugs/clean-stop-refuses-upgrade.md). |
 
 An embedded log is never changed: `report` reads a copy, and a resume of a target command moves the log to `earlier-1`. But the result that `report` writes lacks the finding, with a notice, and so does a cluster
 after `--allow-lossy-upgrade`. The test of those stays an expected failure.

@@ -20,7 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.proto.VoterSet;
+import org.ldfi.cluster.store.CommitMark;
 import org.ldfi.cluster.store.LogStore;
+import org.ldfi.cluster.store.TrialUpgrade;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Starts the killed coordinators of earlier releases, whose last results only a snapshot would hold. */
@@ -61,6 +63,7 @@ class LossyUpgradeIT {
                 Map<Path, ByteString> expected = readTree(dataDirectory);
                 cluster.runClusterCommand("up").assertRefused("campaigns [1]");
                 assertThat(readTree(dataDirectory)).isEqualTo(expected);
+                assertUncommittedAttemptsAreIgnored(cluster, dataDirectory);
                 return;
             }
             cluster.startNode("coordinator", "coordinator-0");
@@ -123,6 +126,16 @@ class LossyUpgradeIT {
         } finally {
             cluster.runClusterCommand("down");
         }
+    }
+
+    private static void assertUncommittedAttemptsAreIgnored(TestCluster cluster, Path dataDirectory)
+            throws IOException {
+        Files.delete(dataDirectory.resolve("log/commit"));
+        try (LogStore store = new LogStore(dataDirectory, cluster.getDirectory().readConfig());
+                CommitMark mark = store.openCommitMark()) {
+            mark.advanceMark(1, 3);
+        }
+        assertThat(TrialUpgrade.findAffectedCampaigns(dataDirectory)).isEmpty();
     }
 
     private TestCluster installKilledCoordinator(int formatVersion) throws IOException {

@@ -23,6 +23,11 @@ import org.ldfi.solver.SolverCodec;
 
 /** Replays the log of an earlier release in a temporary directory. It only reads the data directory. */
 public final class TrialUpgrade {
+    @FunctionalInterface
+    private interface Trial {
+        void run(CampaignStateMachine state) throws IOException;
+    }
+
     private TrialUpgrade() {}
 
     /** Returns the ids of the campaigns that would lose results if this release opened the log. */
@@ -42,14 +47,39 @@ public final class TrialUpgrade {
             // A missing or damaged log is never applied: the coordinator copies the log of a peer.
             return List.of();
         }
-        return isLastEntryOld.get() || hasUnnamedAttempt.get()
-                ? replayLog(files.getSnapshots(), scanner, isLastEntryOld.get(), hasUnnamedAttempt.get())
-                : List.of();
+        Set<Long> campaignIds = new TreeSet<>();
+        if (isLastEntryOld.get()) {
+            restoreSnapshot(files.getSnapshots(), state -> {
+                List<Long> previouslyAffectedIds = LossyUpgrades.findAffectedCampaigns(state);
+                applyEntries(scanner, state, Long.MAX_VALUE);
+                campaignIds.addAll(LossyUpgrades.findAffectedCampaigns(state));
+                previouslyAffectedIds.forEach(campaignIds::remove);
+            });
+        }
+        if (hasUnnamedAttempt.get()) {
+            restoreSnapshot(files.getSnapshots(), state -> {
+                long snapshotTimeMs = state.getTimeMs();
+                // A leader without a majority appends entries that it never acknowledges.
+                long commitIndex = LogStore.readCommitIndex(dataDirectory);
+                applyEntries(scanner, state, commitIndex < 0 ? Long.MAX_VALUE : commitIndex);
+                if (!LossyUpgrades.mayHaveStoppedCleanly(state, snapshotTimeMs)) {
+                    campaignIds.addAll(LossyUpgrades.findCampaignsWithUnnamedResults(state));
+                }
+            });
+        }
+        return List.copyOf(campaignIds);
     }
 
-    private static List<Long> replayLog(
-            SnapshotFiles snapshots, LogScanner scanner, boolean lacksEndRecords, boolean hasUnnamedAttempt)
+    private static void applyEntries(LogScanner scanner, CampaignStateMachine state, long lastIndex)
             throws IOException {
+        readEntries(scanner, (stored, entry) -> {
+            if (stored.getIndex() <= lastIndex) {
+                state.applyEntry(stored.getIndex(), stored.getTerm(), entry);
+            }
+        });
+    }
+
+    private static void restoreSnapshot(SnapshotFiles snapshots, Trial trial) throws IOException {
         Path archiveDirectory = Files.createTempDirectory("ldfi-upgrade");
         try {
             CampaignStateMachine state =
@@ -61,17 +91,7 @@ public final class TrialUpgrade {
                     state.restoreSnapshot(input);
                 }
             }
-            List<Long> previouslyAffectedIds = LossyUpgrades.findAffectedCampaigns(state);
-            readEntries(scanner, (stored, entry) -> state.applyEntry(stored.getIndex(), stored.getTerm(), entry));
-            Set<Long> campaignIds = new TreeSet<>();
-            if (lacksEndRecords) {
-                campaignIds.addAll(LossyUpgrades.findAffectedCampaigns(state));
-                previouslyAffectedIds.forEach(campaignIds::remove);
-            }
-            if (hasUnnamedAttempt) {
-                campaignIds.addAll(LossyUpgrades.findCampaignsWithUnnamedResults(state));
-            }
-            return List.copyOf(campaignIds);
+            trial.run(state);
         } finally {
             SyncedFiles.deleteTree(archiveDirectory);
         }

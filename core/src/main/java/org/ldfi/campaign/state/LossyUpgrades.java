@@ -6,7 +6,15 @@ import org.ldfi.campaign.proto.LogEntry;
 
 /** Identifies the results that only the release which wrote a log can derive from its entries. That release's snapshot holds them. */
 public final class LossyUpgrades {
+    /** A coordinator before 0.7.0 applies entries while it writes its last snapshot, and exits at most this long after its signal. */
+    private static final long MAX_SHUTDOWN_TIME_MS = 10_000;
+
     private LossyUpgrades() {}
+
+    /** Returns whether {@code state} may be that of a coordinator that has stopped cleanly, with a snapshot of {@code snapshotTimeMs}. */
+    public static boolean mayHaveStoppedCleanly(CampaignStateMachine state, long snapshotTimeMs) {
+        return snapshotTimeMs > 0 && state.getTimeMs() - snapshotTimeMs <= MAX_SHUTDOWN_TIME_MS;
+    }
 
     /** Returns whether the release that wrote {@code entry} logged end records, as all do since 0.4.0. */
     public static boolean hasEndRecords(LogEntry entry) {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.ldfi.model.Interner;
+import org.ldfi.model.LimitExceededException;
 
 /**
  * The nodes and leaves of multi-terminal zero-suppressed decision diagrams, each stored once.
@@ -83,10 +84,15 @@ final class NodeTable {
 
     /** Adds a node that the table lacks, without the cost of indexing it. {@link #internNode} does not find such a node. */
     int appendNode(int faultIndex, int high, int low) {
+        long setCount = countSets(high) + countSets(low);
+        if (setCount < 0) {
+            throw new LimitExceededException(
+                    "the failing sets number more than " + Long.MAX_VALUE + "; lower --max-faults");
+        }
         fields.add(faultIndex);
         fields.add(high);
         fields.add(low);
-        setCounts.add(countSets(high) + countSets(low));
+        setCounts.add(setCount);
         return getNodeCount() - 1;
     }
 

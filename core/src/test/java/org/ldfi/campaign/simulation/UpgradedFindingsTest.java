@@ -110,6 +110,16 @@ class UpgradedFindingsTest {
         assertThat(lossyCount).isPositive();
     }
 
+    @ParameterizedTest
+    @CsvSource({"5000, 10000, true", "5000, 10001, false", "0, 1000, false"})
+    void onlyALogThatEndsSoonAfterASnapshotMayBeOfACleanStop(long snapshotTimeMs, long delayMs, boolean expected) {
+        CampaignStateMachine state = new CampaignStateMachine(ArchiveStore.IN_MEMORY);
+
+        applyCommand(state, SearchVersion.CURRENT, snapshotTimeMs + delayMs, Command.newBuilder());
+
+        assertThat(LossyUpgrades.mayHaveStoppedCleanly(state, snapshotTimeMs)).isEqualTo(expected);
+    }
+
     @Test
     void aPackThatExitsBecomesNoFinding() {
         runCampaignWithExit(3, SearchOptions.Mode.GUARDED);
