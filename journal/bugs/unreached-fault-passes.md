@@ -21,6 +21,7 @@ time: plain targets may report no times, and a depth-first simulation is not cau
 **Wrong guess.** I took the first direction to be enough. In 1 of 1,800 random cases only an audit run of the inferred search had seen a call, before the target's state changed.
 That needed the second direction, on the runs of the finder and of earlier strategies.
 It then covered only the runs that had reached all their faults. Under seed 327, an audit run lacked the attempt of a fault, and held a failing set, so it never became a candidate. Now each passing run is compared with its parents.
+At first that included packs with a crash under `--max-crashes 0`, where no crash counts as reached; `DifferentialTest` showed the false contradiction.
 
 **Test.** `UnreachedFaultTest` (300 seeds for each defect and search pass), `TargetEvidenceTest.lostAttemptOfAFaultLeavesNoVerdict`.
 

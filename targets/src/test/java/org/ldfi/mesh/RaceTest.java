@@ -66,6 +66,8 @@ class RaceTest {
 
         String json = EvidenceWriter.toJson(1, run.evidence());
 
-        assertThat(EvidenceReader.parseAnswer(json).evidence()).isEqualTo(run.evidence());
+        // The protocol has no field for the exports of a mesh.
+        assertThat(EvidenceReader.parseAnswer(json).evidence())
+                .isEqualTo(run.evidence().withPromises(run.evidence().promises().withExports(null)));
     }
 }

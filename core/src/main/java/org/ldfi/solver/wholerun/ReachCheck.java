@@ -28,6 +28,9 @@ final class ReachCheck {
     private final RequestGroups groups;
     private final ClauseTable clauses;
 
+    /** A fault outside the scope counts as unreached, such as the crash in a pack of a campaign that allows none. */
+    private final Predicate<Experiment> isInScope;
+
     /** The passing runs of the finder and of earlier strategies. */
     private final Map<Integer, List<OtherRun>> otherRunsBySize = new HashMap<>();
 
@@ -37,18 +40,16 @@ final class ReachCheck {
         this.context = context;
         this.groups = groups;
         this.clauses = clauses;
-        Predicate<Experiment> isInScope = options.createScopePredicate();
-        context.collectUnreachedFaults().forEach((run, unreachedFaults) -> {
-            if (isInScope.test(run)) {
-                addOtherRun(run, unreachedFaults);
-            }
-        });
+        isInScope = options.createScopePredicate();
+        context.collectUnreachedFaults().forEach(this::addOtherRun);
     }
 
     void addOtherRun(Experiment run, FaultSet unreachedFaults) {
-        otherRunsBySize
-                .computeIfAbsent(run.faults().size(), size -> new ArrayList<>())
-                .add(new OtherRun(run, unreachedFaults));
+        if (isInScope.test(run)) {
+            otherRunsBySize
+                    .computeIfAbsent(run.faults().size(), size -> new ArrayList<>())
+                    .add(new OtherRun(run, unreachedFaults));
+        }
     }
 
     /**
