@@ -63,3 +63,9 @@ A failure that needs several faulted requests takes 65 s to count, in each of up
 - **A cursor without a digit.** A sound rule would look for the value in the poll's previous response, which `StandingCalls` does not get.
 - **A rare ping, or a message that resembles a poll,** has the bytes of background traffic.
 - The intermittent failure of `LaterRequestsIT.aCallThatOnlyFollowsIdleTimeGetsItsFault` did not recur: its four cases passed on three overloaded cores.
+
+## The time limit of `CrashedInstanceIT`
+
+Its campaigns had `--max-duration=4m`, and one ran out of it under load. They now have 10 minutes. The tests assert which verdict a crash gets, and none asserts a time or expects that limit to be reached: it only ends a
+campaign that hangs. The system's timing is unchanged. A passing campaign starts its Python check over a hundred times, so its time grows with the load: the nine tests took 193 s on four busy cores, and 359 s beside more work.
+Fewer checks would have meant fewer repeats.

@@ -3,7 +3,9 @@ package org.ldfi.targets.services;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -281,6 +283,58 @@ class HiddenFailureSimulationTest extends SimulationTestBase {
         });
 
         assertFinding(result, STORE_CRASH, isDefective);
+    }
+
+    /** Five errors open a breaker for {@code openSeconds}. The check accepts its fallback only under faults. */
+    @ParameterizedTest
+    @CsvSource({"9999, true", "30, false"})
+    void aFallbackThatTheCheckAcceptsOnlyUnderFaultsMustEnd(int openSeconds, boolean isDefective)
+            throws TargetException {
+        CampaignResult result = runCampaign(SPEC, "", system -> new SimulatedFront(system, SPEC) {
+            private int errorCount;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                if (errorCount == 5) {
+                    corruptedOrders.add(orderId);
+                    return OK;
+                }
+                errorCount = system.sendCall("store.0", "/item", context) >= ERROR ? errorCount + 1 : 0;
+                if (errorCount == 5) {
+                    scheduleTask(Duration.ofSeconds(openSeconds), () -> errorCount = 0);
+                }
+                return OK;
+            }
+
+            @Override
+            boolean isViolated(String orderId) {
+                return super.isViolated(orderId) && !system.hasCheckedFaults;
+            }
+        });
+
+        assertFinding(result, STORE_ERROR, isDefective);
+    }
+
+    /** The check needs the record of each successful order, and the store keeps only the latest {@code recordLimit}. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 9, 10, 15})
+    void aRecordThatLaterRequestsEvictIsNoViolation(int recordLimit) throws TargetException {
+        assertPass(runCampaign(SPEC, "", system -> new SimulatedFront(system, SPEC) {
+            private final List<String> orderIds = new ArrayList<>();
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                return system.sendCall("store.0", "/item", context) == OK && orderIds.add(orderId)
+                        ? OK
+                        : RecoveringFront.UNAVAILABLE;
+            }
+
+            @Override
+            boolean isViolated(String orderId) {
+                return system.checkedStatus == OK
+                        && orderIds.indexOf(orderId) < Math.max(0, orderIds.size() - recordLimit);
+            }
+        }));
     }
 
     /** The check reads the backup through its proxy. The late call is equal to that read, and arrives during the first check after an error. */

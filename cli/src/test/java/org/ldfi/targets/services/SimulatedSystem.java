@@ -53,6 +53,8 @@ final class SimulatedSystem implements ServiceHost, ServiceProcesses, SimulatedP
     long resetNanos;
     /** The status of the response that the latest check has got. */
     int checkedStatus;
+    /** Whether the latest check was told any fault. */
+    boolean hasCheckedFaults;
     /** Whether the start of {@code store.0} fails unless the whole system starts. */
     BooleanSupplier failsToRestartStore = () -> false;
 
@@ -110,6 +112,7 @@ final class SimulatedSystem implements ServiceHost, ServiceProcesses, SimulatedP
     public CheckOutput runCheck(ShellCommand command, Map<String, String> variables, byte[] input, Duration timeout) {
         time.sleep(CHECK_TIME);
         String orderId = variables.get("LDFI_RUN_ID");
+        hasCheckedFaults = !variables.get("LDFI_FAULTS").isEmpty();
         checkedStatus = Integer.parseInt(variables.get("LDFI_STATUS"));
         boolean isViolated = chargeCountsByOrder.getOrDefault(orderId, 0) > 1 || front.isViolated(orderId);
         return new CheckOutput(isViolated ? 1 : 0, "the order is inconsistent");

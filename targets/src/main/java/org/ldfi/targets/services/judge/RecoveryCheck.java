@@ -93,8 +93,10 @@ final class RecoveryCheck {
 
         /** The reason of a check may name its run. State that expires explains only the checks of runs that are about as old. */
         boolean isExplainedBy(FailedRun control) {
-            return (getFailure().kind() == FailureKind.CHECK
-                            && control.getFailure().kind() == FailureKind.CHECK)
+            Failure failure = checkTime == null
+                    ? getFailure()
+                    : Objects.requireNonNullElse(getFailure().laterFailure(), getFailure());
+            return (failure.kind() == FailureKind.CHECK && control.getFailure().kind() == FailureKind.CHECK)
                     ? control.laterRunCount <= MAX_COUNT_RATIO * laterRunCount + 1
                     : getFailure().isSameAs(control.getFailure());
         }
@@ -381,7 +383,7 @@ final class RecoveryCheck {
                 .orElseThrow();
         Observation laterRun;
         if (watch.mode().repeatsRequest()) {
-            laterRun = driver.findUnrecoveredRequest(RunMode.RECOVERING, countRequiredPasses(series));
+            laterRun = driver.findUnrecoveredRequest(RunMode.JUDGED, countRequiredPasses(series));
             cause = cause.withoutDelays();
         } else {
             laterRun = driver.findFailingRequest(RunMode.RECOVERING, driver.closesConnections());
@@ -391,10 +393,13 @@ final class RecoveryCheck {
         }
         FailedRun failure = repeatChecks(series);
         RunResult laterPass = driver.getFirstPolledPass();
+        Duration checkTime = environment.time.measureTimeSince(series.startNanos());
         Failure laterFailure = failure == null && laterPass != null ? repeatCheck(laterPass) : null;
         if (laterPass != null && laterFailure != null) {
-            laterRun = laterPass.run().withFailure(laterFailure);
-        } else if (failure == null && watch.mode().repeatsRequest()) {
+            // The last run of the control has as many later requests, which may have evicted its record.
+            return new FailedRun(cause.withLaterFailure(laterPass.run().withFailure(laterFailure)), 0, checkTime);
+        }
+        if (failure == null && watch.mode().repeatsRequest()) {
             laterRun = awaitUsualCalls(series);
         }
         return laterRun == null ? failure : new FailedRun(cause.withLaterFailure(laterRun));
@@ -412,7 +417,7 @@ final class RecoveryCheck {
             Duration interval = Collections.min(List.of(elapsed.dividedBy(2).plusSeconds(1), timeout.minus(elapsed)));
             attempt.awaitTime(interval);
             elapsed = elapsed.plus(interval);
-            Observation failedRun = driver.findUnrecoveredRequest(RunMode.RECOVERING, 1);
+            Observation failedRun = driver.findUnrecoveredRequest(RunMode.JUDGED, 1);
             if (failedRun != null) {
                 return failedRun;
             }
@@ -420,7 +425,7 @@ final class RecoveryCheck {
         // A half-open breaker closes only after several successes.
         return elapsed.isZero() || omitsUsualCall()
                 ? null
-                : driver.findUnrecoveredRequest(RunMode.RECOVERING, countRequiredPasses(series));
+                : driver.findUnrecoveredRequest(RunMode.JUDGED, countRequiredPasses(series));
     }
 
     /** Returns whether the latest request lacks a call that each run of the baseline has. */

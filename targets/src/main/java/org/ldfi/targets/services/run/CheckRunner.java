@@ -220,16 +220,20 @@ public final class CheckRunner {
     }
 
     /**
-     * Returns whether the failed {@code result} has violated its check after a response that is accepted under faults. After a failed response,
-     * nothing has shown yet that the check reads only its own run.
+     * Returns whether the failed {@code result} violates its check also under the faults of {@code attempt}, which allow its response. After a
+     * failed response, nothing has shown yet that the check reads only its own run.
      */
-    public boolean hasViolation(RunResult result) throws IOException, InterruptedException {
+    public boolean hasViolation(ExperimentAttempt attempt, RunResult result) throws IOException, InterruptedException {
         Failure failure = Objects.requireNonNull(result.run().failure());
-        Response response = result.check().response();
+        Check check = result.check();
+        Response response = check.response();
+        Check faultedCheck =
+                new Check(check.sandbox(), attempt.experiment(), check.runId(), response, false, check.startNanos());
         return Results.CHECK_FAILED.equals(failure.result())
                 && outcomeCheck.checkStatus(response, true) == null
                 && outcomeCheck.checkBody(response) == null
-                && !(failure.isFinal() && failsForUnusedId(result.check(), response));
+                && (check.experiment().equals(attempt.experiment()) || runCheck(faultedCheck) != null)
+                && !(failure.isFinal() && failsForUnusedId(faultedCheck, response));
     }
 
     /** Returns whether {@code check}, which has failed, may have counted other requests since the latest {@code reset}. */

@@ -523,9 +523,10 @@ public final class SandboxDriver {
             }
             environment.addFact(new ProfileFact.BrokenRequest());
             polledReasons.add(run.failure().reason());
-            // Only a recovering run tells its check the faults, under which that may accept an error.
+            // The failure of a request that follows idle time is no effect of the faults.
+            boolean followsFaults = mode == RunMode.RECOVERING || !comparesCalls;
             if (!lease.sandbox().isHealthy()
-                    || (mode == RunMode.RECOVERING && environment.executor.checks.hasViolation(getLatestResult()))
+                    || (followsFaults && environment.executor.checks.hasViolation(attempt, getLatestResult()))
                     || !isTolerated.test(run)) {
                 return run;
             }

@@ -97,7 +97,7 @@ public final class ScenarioExecutor {
             return addEvent(
                     EventKind.LATER_REQUEST,
                     driver.getRequestCount(),
-                    driver.findUnrecoveredRequest(RunMode.RECOVERING, 1));
+                    driver.findUnrecoveredRequest(RunMode.JUDGED, 1));
         } else if (step instanceof Step.Inspect inspect) {
             return addInspection(findUntracedFailure(inspect.includesIdleCalls()));
         } else if (step instanceof Step.RepeatCheck repeat) {
