@@ -15,3 +15,7 @@
 
 The sample is a weaker answer: a service that it spares may fail another request. So the output counts only the requests that ran and names the others as not tested, small meshes
 stay exact, and `--all-requests` remains. An exact and fast answer would need the family search to report degraded results and attempts. That is not built.
+
+The sample missed a request whose fallback has a conditional step, since its run without faults reaches nothing new. It now has a request for each condition
+(`DependenciesTest.sampleHasARequestForEachConditionOfAFallback`). Combinations of conditions are the classes themselves, so no sample covers them, and
+`sampleHasARequestForEachCombinationOfConditions` is expected to fail.

@@ -78,6 +78,7 @@ final class MeshDependencies {
     private final @Nullable Emulator outcomeEmulator;
 
     private final Set<FaultKind> kinds = EnumSet.noneOf(FaultKind.class);
+    private final Set<SpanKind.AttributeTest> tests = new LinkedHashSet<>();
     /** By the first request of each group. */
     private final Map<Request, Integer> groupSizes = new LinkedHashMap<>();
 
@@ -98,7 +99,6 @@ final class MeshDependencies {
         mesh.getOfferedKinds().kinds().stream()
                 .filter(kind -> kind.getSelector() == FaultSelector.SERVICE)
                 .forEach(kinds::add);
-        Set<SpanKind.AttributeTest> tests = new LinkedHashSet<>();
         mesh.visitSteps(step -> {
             if (step.when() instanceof Condition.AttributeIn condition) {
                 tests.add(new SpanKind.AttributeTest(condition.attribute(), condition.values()));
@@ -164,7 +164,7 @@ final class MeshDependencies {
     }
 
     /**
-     * Measures the {@code minGroupCount} largest groups of requests, and each further group that reaches a new fault. Service-wide faults
+     * Measures the {@code minGroupCount} largest groups of requests, and each further group that reaches a new fault or meets a new condition. Service-wide faults
      * run on all of these groups, and any other fault on the first that reaches it.
      *
      * @throws InputException if a run exceeds a limit of the emulator
@@ -185,13 +185,18 @@ final class MeshDependencies {
                 .toList();
         List<Baseline> selected = new ArrayList<>();
         Set<Fault> reachedFaults = new HashSet<>();
+        // A run without faults does not show the conditional steps of a fallback.
+        Set<SpanKind.AttributeTest> unmetTests = new HashSet<>(tests);
         for (int start = 0; start < requests.size(); start += BATCH_SIZE) {
             List<List<Baseline>> groups =
                     requests.subList(start, Math.min(start + BATCH_SIZE, requests.size())).parallelStream()
                             .map(this::runBaselines)
                             .toList();
             for (List<Baseline> group : groups) {
-                if (selected.size() < minGroupCount * seeds.size()
+                boolean meetsNewTest = unmetTests.removeIf(
+                        test -> test.matches(group.get(0).experiment().request()));
+                if (meetsNewTest
+                        || selected.size() < minGroupCount * seeds.size()
                         || group.stream()
                                 .anyMatch(baseline ->
                                         baseline.hasFailed() || !reachedFaults.containsAll(baseline.faults()))) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.report.dependency.FlowDependencies;
@@ -132,6 +133,51 @@ class DependenciesTest {
         assertThat(collectLosses(sample))
                 .isEqualTo(collectLosses(readFlow(run)))
                 .containsEntry("bank", Loss.FAILS);
+    }
+
+    @Test
+    void sampleHasARequestForEachConditionOfAFallback() {
+        assertThat(sampleCacheLoss("{plan: paid, device: tv}")).isEqualTo(Loss.FAILS);
+    }
+
+    /** Each condition already holds for a request of a larger group. */
+    @Test
+    @ExpectedFailure
+    void sampleHasARequestForEachCombinationOfConditions() {
+        assertThat(
+                        sampleCacheLoss(
+                                "{plan: paid}, {plan: paid, id: a}, {device: tv}, {device: tv, id: a}, {plan: paid, device: tv}"))
+                .isEqualTo(Loss.FAILS);
+    }
+
+    /** The fallback of the cache fails only for a paid plan on a TV. */
+    private Loss sampleCacheLoss(String requests) {
+        CampaignDirectory directory = CampaignDirectory.open(campaigns
+                .runMesh("out", """
+                version: 2
+                entry: {call: shop.buy}
+                requests: [{id: a}, {id: b}, {id: c}, %s]
+                services:
+                  shop:
+                    endpoints:
+                      buy:
+                        steps:
+                          - call: cache.get
+                            timeout_ms: 20
+                            fallback:
+                              when: {attribute: plan, in: [paid]}
+                              parallel: [{call: db.get, when: {attribute: device, in: [tv]}, map: {ok: error}}]
+                  cache: {endpoints: {get: {}}}
+                  db: {endpoints: {get: {}}}
+                """.formatted(requests), "--max-faults=0")
+                .path());
+        return collectLosses(MeshDependencies.sampleDependencies(
+                        TargetModels.readSpec(directory)
+                                .flatMap(TargetModels::findMesh)
+                                .orElseThrow(),
+                        directory.readManifest().options(),
+                        1))
+                .get("cache");
     }
 
     @Test
