@@ -8,3 +8,4 @@
 - **Test:** `TraceEvidenceTest.aRetryWithoutItsParentSpanMakesNoCallOptional`.
 
 A retry that has lost all its spans still looks like a survived failure, and no trace can show otherwise.
+The calls below a lost server span vanished too, and one line now names their services.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.importer.TraceSpan.Kind;
 
@@ -54,9 +55,15 @@ final class CallTree {
         }
     }
 
-    static List<Handler> findHandlers(List<TraceSpan> spans) {
+    /** @param detachedCallers gets each service with an attempt below a lost span, which no handler has */
+    static List<Handler> findHandlers(List<TraceSpan> spans, Consumer<String> detachedCallers) {
         CallTree calls = new CallTree(OrphanLinks.buildTree(spans));
         for (TraceSpan root : calls.tree.getRoots()) {
+            if (!root.parentId().isEmpty()
+                    && !isServer(root)
+                    && !calls.findAttempts(List.of(root), root.service()).isEmpty()) {
+                detachedCallers.accept(root.service());
+            }
             List<TraceSpan> entries = isClient(root)
                     ? calls.findAttempts(List.of(root), root.service()).stream()
                             .flatMap(attempt -> attempt.callees().stream())

@@ -40,9 +40,15 @@ final class GrpcSettings implements CallPolicy.Source {
 
     private final List<Config> configs = new ArrayList<>();
     private final Set<ConfigNode> usedMethods = new HashSet<>();
+    private final KubernetesCluster cluster;
     private final Collection<String> omissions;
 
-    GrpcSettings(List<ConfigNode> documents, Set<String> serviceNames, Collection<String> omissions) {
+    GrpcSettings(
+            List<ConfigNode> documents,
+            KubernetesCluster cluster,
+            Set<String> serviceNames,
+            Collection<String> omissions) {
+        this.cluster = cluster;
         this.omissions = omissions;
         for (ConfigNode document : documents) {
             Config config = new Config(
@@ -94,6 +100,13 @@ final class GrpcSettings implements CallPolicy.Source {
                         usedMethods.add(method);
                         CallPolicy policy = readPolicy(
                                 config.node(), method, call.listErrorStatuses().toList());
+                        if (policy.hasFailover != null
+                                && cluster.hasVirtualAddress(call.callee().service(), call.hosts())) {
+                            policy.hasFailover = null;
+                            omissions.add(method.formatLocation() + ": the Service of "
+                                    + call.callee().service()
+                                    + " has one address, so 'round_robin' is assumed to give no failover");
+                        }
                         config.node()
                                 .findNode("retryThrottling")
                                 .ifPresent(throttling -> addThrottling(throttling, call, policy));

@@ -220,6 +220,11 @@ final class KubernetesCluster {
                 .anyMatch(resource -> resource.getText("spec", "clusterIP").equals("None"));
     }
 
+    /** Returns whether the name of {@code service} resolves to the address of a Service, and not to those of its pods. */
+    boolean hasVirtualAddress(String service, Set<String> hosts) {
+        return !listServices(service, hosts).isEmpty() && !isHeadless(service, hosts);
+    }
+
     /** Returns whether Istio parses HTTP on the port of {@code call}. It detects the protocol of a port that declares none. */
     Match matchHttpPort(TracedCall call) {
         List<ConfigNode> ports = listServices(call.callee().service(), call.hosts()).stream()

@@ -102,7 +102,7 @@ final class MeshConfiguration {
         KubernetesCluster cluster = new KubernetesCluster(documents, services.keySet(), omissions);
         KubernetesSettings workloads = new KubernetesSettings(cluster, documents, services, omissions);
         IstioSettings istio = new IstioSettings(documents, cluster, workloads, services, omissions);
-        GrpcSettings grpc = new GrpcSettings(grpcDocuments, services.keySet(), omissions);
+        GrpcSettings grpc = new GrpcSettings(grpcDocuments, cluster, services.keySet(), omissions);
         istio.detectSidecars(steps.stream().map(CallStep::call).toList(), traces.sidecarsByService());
         Map<String, Set<Map<String, String>>> subsetsByService = new HashMap<>();
         steps.forEach(step -> subsetsByService

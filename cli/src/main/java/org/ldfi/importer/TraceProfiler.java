@@ -11,6 +11,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import org.ldfi.importer.CallTree.Attempt;
 import org.ldfi.importer.CallTree.Handler;
@@ -30,6 +31,7 @@ final class TraceProfiler {
     private final Map<EndpointId, EndpointProfile> profilesByEndpoint = new HashMap<>();
     private final Map<String, Map<String, Instance>> instancesByService = new HashMap<>();
     private final SpanSummaries summaries = new SpanSummaries();
+    private final Set<String> detachedCallers = new ConcurrentSkipListSet<>();
     private final SpanNames names;
     private long traceCount;
     private long spanCount;
@@ -101,8 +103,8 @@ final class TraceProfiler {
 
     private void forEachTrace(TraceGrouper traces, Consumer<List<Handler>> consumer) {
         BackgroundConsumer.transferItems(
-                queue -> traces.forEachTrace(
-                        spans -> queue.accept(CallTree.findHandlers(SpanParts.mergeRecords(names.renameSpans(spans))))),
+                queue -> traces.forEachTrace(spans -> queue.accept(
+                        CallTree.findHandlers(SpanParts.mergeRecords(names.renameSpans(spans)), detachedCallers::add))),
                 handlers -> 1
                         + handlers.stream()
                                 .mapToInt(handler -> 1 + handler.attempts().size())
@@ -215,6 +217,13 @@ final class TraceProfiler {
         List<String> omissions = new ArrayList<>(resolver.listOmissions());
         if (unnamedCount > 0) {
             omissions.add(unnamedCount + " of " + spanCount + " spans have no service name");
+        }
+        if (!detachedCallers.isEmpty()) {
+            omissions.add("some calls of "
+                    + String.join(
+                            ", ",
+                            detachedCallers.stream().map(MeshNames::formatName).toList())
+                    + " have lost a span above them, and are left out");
         }
         if (omittedRequestCount > 0) {
             omissions.add("the attributes of " + omittedRequestCount + " requests are left out, since a flow has over "

@@ -198,9 +198,9 @@ class TraceEvidenceTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-                             | 20   | map: {}; whose parent span is missing
-            00000000000000ff | 20   | map: {}; whose parent span is missing
-            00000000000000ff | 3000 | map: {error: degraded}; !whose parent span is missing
+                             | 20   | map: {}; get-buy: calls whose parent span is missing
+            00000000000000ff | 20   | map: {}; get-buy: calls whose parent span is missing
+            00000000000000ff | 3000 | map: {error: degraded}; !get-buy: calls whose; some calls of shop have lost
             """)
     void aRetryWithoutItsParentSpanMakesNoCallOptional(String parentId, int startMs, String expectedParts) {
         List<ObjectNode> records = ImportSources.encodeTraces(List.of(

@@ -92,6 +92,20 @@ class TrafficSelectionTest {
                 .assertMesh(expectedParts);
     }
 
+    @ParameterizedTest
+    @CsvSource({"None, failover: true", "10.0.0.7, failover: false"})
+    void grpcBalancesOnlyOverTheAddressesOfAHeadlessService(String clusterIp, String expectedParts) {
+        new ImportSources(directory)
+                .addTraces(TestSpan.createGrpcPurchase())
+                .addConfig(
+                        "k8s.yaml",
+                        BANK.formatted(""),
+                        "{kind: Service, metadata: {name: bank}, spec: {clusterIP: " + clusterIp + "}}")
+                .addConfig("grpc.yaml", """
+                        {loadBalancingPolicy: round_robin, methodConfig: [{name: [{}], retryPolicy: {maxAttempts: 2, retryableStatusCodes: [UNAVAILABLE]}}]}""")
+                .assertMesh(expectedParts);
+    }
+
     private ImportSources createSources(String calledHost) {
         return new ImportSources(directory)
                 .addTraces(createRequest(
