@@ -49,3 +49,6 @@ that merges parts. Skipping the codec's dictionary there, and serializing each s
 **Open.** A mesh has no step for a sequence, so one inside a parallel branch still becomes further branches, and its delays do not add up. It is now listed. A chain of `fallback_on: [ok]` could
 express it for required calls, but the reports would call those fallbacks; it was not tried. A step has one number of attempts and one `failover`, so two layers of retries give the lower number,
 and a sidecar's failover also applies to the caller's own retries.
+
+**That chain was then tried on a mesh, and is wrong.** `{parallel: [A], fallback_on: [ok, degraded], fallback: B}` has the result of B, and rules name only direct children. With an optional A and `results: [ok]`, the crash of A
+passed, whereas it fails in two branches. So the chain trades one false pass for another. Running B after the whole join is wrong too: it adds B to the slowest branch, even without faults. The fix needs a new kind of step.
