@@ -18,7 +18,15 @@
 | Most later requests must fail | A budget of 10 retries a second fails about 30% of them, and one behind three replicas a third. |
 | Go on after the failure in the first series | The further failures open the breaker of a correct system, before the request that tells a budget from a breaker. |
 
+## A regression
+
+A tester showed that a bucket of two tokens, to which each request adds a part of one, then got a false finding: it fails only a little more often once it is empty. A series now also counts as a budget
+if no later streak of passes is as long as the first (`aSmallTokenBucketPasses`). A periodic failure never meets that, and in the model below it adds at most 0.4 points to the misses.
+
+Behind a random balancer such a bucket can still be flaky or a false finding (`aSmallTokenBucketBehindARandomBalancerPasses` is the expected failure). Refilling it by requests without faults would
+also end a mark-down, and so excuse the defect above.
+
 ## What remains
 
-By calculation, a random failure in one request of five still looks like a budget in about 4% of the cases. A failure that begins only after several faulted requests, omits the
+In a model of the rule with 40,000 series for each rate, a random failure in 10%, 20% or 33% of the requests still looks like a budget in 6%, 6% and 8% of the cases. A failure that begins only after several faulted requests, omits the
 retry, and then recurs in every few requests has the record of a token bucket, and passes with a warning.

@@ -313,6 +313,42 @@ class RecoverySimulationTest extends SimulationTestBase {
         }));
     }
 
+    /** Each request adds {@code refill} hundredths of a token to a bucket of two tokens, and each retry takes one. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 30, 35})
+    void aSmallTokenBucketPasses(int refill) throws TargetException {
+        assertPass(runBucketCampaign(refill, false));
+    }
+
+    /** The few passes before the first failure often look like chance. */
+    @Test
+    @ExpectedFailure
+    void aSmallTokenBucketBehindARandomBalancerPasses() throws TargetException {
+        assertPass(runBucketCampaign(30, true));
+    }
+
+    private CampaignResult runBucketCampaign(int refill, boolean isRandom) throws TargetException {
+        SystemSpec spec = createSpec(2, Duration.ofSeconds(2));
+        return runCampaign(spec, "", system -> new SimulatedFront(system, spec) {
+            private int requestCount;
+            private int balance = 200;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                int index = isRandom ? system.random.nextInt(2) : requestCount++ % 2;
+                balance = Math.min(200, balance + refill);
+                if (system.sendCall("store." + index, "/item", context) == OK) {
+                    return OK;
+                }
+                if (balance < 100) {
+                    return ERROR;
+                }
+                balance -= 100;
+                return system.sendCall("store." + (1 - index), "/item", context);
+            }
+        });
+    }
+
     /** The repeats spend the budget, but their control meets the crashed replica less often, and so leaves their failure unexplained. */
     @Test
     @ExpectedFailure

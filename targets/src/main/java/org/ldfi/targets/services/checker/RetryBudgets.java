@@ -17,7 +17,7 @@ public final class RetryBudgets {
     private RetryBudgets() {}
 
     /**
-     * Returns whether the failures of {@code survey} come much more often once they have begun, as they do when a budget is spent. A periodic or
+     * Returns whether the failures of {@code survey} come more often once they have begun, as they do when a budget is spent. A periodic or
      * random failure is about as rare after its first occurrence as before it. {@code earlierPassCount} passes preceded the failure of another series.
      */
     public static boolean isSpentBudget(int earlierPassCount, List<Observation> survey) {
@@ -29,7 +29,19 @@ public final class RetryBudgets {
         double passesPerFailure = (laterRuns.size() - failureCount) / (failureCount + 1.0);
         int passCount = Math.min(earlierPassCount, firstIndex);
         // The first bound excludes a short period, and the second most random failures.
-        return failureCount > 0 && passesPerFailure < Math.min(passCount - 0.5, (passCount + 1) / 2.0);
+        boolean isMuchMoreFrequent = passesPerFailure < Math.min(passCount - 0.5, (passCount + 1) / 2.0);
+        // A small token bucket fails only a little more often, but it never again lasts as long as when it was full.
+        return failureCount > 0 && (isMuchMoreFrequent || countLongestStreak(laterRuns) < passCount);
+    }
+
+    private static int countLongestStreak(List<Observation> runs) {
+        int maxPassCount = 0;
+        int passCount = 0;
+        for (Observation run : runs) {
+            passCount = run.failure() == null ? passCount + 1 : 0;
+            maxPassCount = Math.max(maxPassCount, passCount);
+        }
+        return maxPassCount;
     }
 
     /** Returns whether {@code failedRun} reports an error, and lacks a call that another replica of a faulted service has answered in {@code earlierRuns}. */
