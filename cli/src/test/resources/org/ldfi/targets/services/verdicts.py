@@ -201,7 +201,7 @@ def serve_log_file_cache(request: Request) -> int:
 
 
 def serve_snapshot_file(request: Request) -> int:
-    """Saves each answer of the store. A failed call without that file fails the next request or, with `--exit`, ends the process later."""
+    """Saves each answer. A failed call without that file fails the next request, or with `--exit` exits later."""
     snapshot_file = SCRATCH_DIRECTORY / "snapshot"
     if state.pop("lacks_snapshot", False):
         return 500
