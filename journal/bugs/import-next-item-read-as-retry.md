@@ -7,3 +7,6 @@
 - **Test:** `TracedRetriesTest.aRequestForAnotherIdIsNoRetry`.
 
 **What failed.** Always comparing the ids lost each retry that has a new id, as those of the round trip tests do.
+
+The next version took `POST /login` and `POST /payments/ID` for an iteration, since both spans are named `POST`. An independent model tester found that. The operation now includes the path without its ids
+(`aRetryWithANewIdStaysARetryBesideAnotherRouteOfItsCallee`).

@@ -5,3 +5,5 @@
 - **Cause:** Rules were found by the traced service, and their exact hosts were never compared.
 - **Fix:** A route does not apply to a call of another known Service, and may apply to an unknown name. A DestinationRule is unchanged, since its host is that of the route's destination.
 - **Test:** `TrafficSelectionTest.aRouteAppliesOnlyToItsHost`.
+
+**A regression,** found by an independent model tester: a logical `peer.service` was taken for an unknown host. The request's own host now decides (`theHostOfTheRequestSelectsTheRouteWhateverItsPeerService`).

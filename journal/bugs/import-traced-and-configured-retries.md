@@ -5,3 +5,5 @@
 - **Cause:** The failures were always united, and the attempts were compared as one number.
 - **Fix:** A failure that the traces show only as final is not retried. A single attempt contradicts the configuration only if its failure is to be retried. A traced error counts only if 500 was traced, or the classes may cover it.
 - **Test:** `TracedRetriesTest.aTracedRetryOfAnotherStatusDoesNotStandForEveryError`, `.aFailureThatNoTraceRetriesIsNotRetried`, `.aSingleAttemptContradictsOnlyTheRetriesOfItsFailure`.
+
+**A regression,** found by an independent model tester: the failure of the last allowed attempt counted as final. Only a call that gave up earlier does now (`theFailureOfTheLastAllowedAttemptStaysRetried`).

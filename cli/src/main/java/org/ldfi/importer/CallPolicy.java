@@ -42,6 +42,8 @@ final class CallPolicy {
     boolean hasAssumedResults;
     /** Whether the status 500 is known not to be retried, so that a traced retry of another status does not stand for {@code error}. */
     boolean excludesInternalErrors;
+    /** As {@link TracedCall#finalAttemptsByResult}. The failure of the last allowed attempt does not show whether it is retried. */
+    Map<String, Integer> finalAttemptsByResult = Map.of();
     /** Null if the tool does not select the replica. */
     @Nullable
     Boolean hasFailover;
@@ -119,8 +121,10 @@ final class CallPolicy {
     private void replaceTracedRetries(Map<String, Object> step, Collection<String> omissions) {
         long tracedCount = getNumber(step, "attempts");
         List<String> finalResults = listFinalResults(step);
-        List<String> contradictedResults =
-                retriedResults.stream().filter(finalResults::contains).toList();
+        List<String> contradictedResults = retriedResults.stream()
+                .filter(result ->
+                        finalResults.contains(result) && finalAttemptsByResult.getOrDefault(result, 1) < attemptCount)
+                .toList();
         List<String> tracedResults = StepValues.listTexts(step, "retry_on").stream()
                 .filter(result -> !(excludesInternalErrors && result.equals(Result.ERROR.getLabel())))
                 .toList();

@@ -17,7 +17,7 @@ final class EndpointProfile {
     /** The time of the successful calls that reached no traced handler. */
     final LongSummaryStatistics callTimesUs = new LongSummaryStatistics();
 
-    /** The operations, each with its peer, that one invocation has called successfully on several paths. */
+    /** The operations, each with its peer and its path without ids, that one invocation has called successfully on several paths. */
     final Set<String> iteratedOperations = new HashSet<>();
 
     /** How many traces began here, by their attributes. */

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.importer.CallTree.Attempt;
 import org.ldfi.importer.EndpointProfile.CallProfile;
@@ -171,7 +172,7 @@ final class HandlerAnalysis {
     }
 
     private static String formatOperation(TraceSpan client) {
-        return client.findTag(SpanSummaries.PEER) + " " + client.name();
+        return client.findTag(SpanSummaries.PEER) + " " + client.name() + " " + client.findTag(SpanSummaries.REQUEST);
     }
 
     /**
@@ -263,6 +264,11 @@ final class HandlerAnalysis {
         }
         calls.sort(Comparator.comparingInt(HandlerShape.Call::stage).thenComparing(HandlerShape.Call::callee));
         SpanOutcome shapeOutcome = getShapeOutcome(failedChains);
+        if (shapeOutcome != SpanOutcome.UNKNOWN) {
+            failedChains.forEach(chain -> Objects.requireNonNull(profile.callsByCallee.get(chain.callee))
+                    .requests
+                    .addFinalFailure(chain.failures.get(chain.failures.size() - 1), chain.attemptCount));
+        }
         if (shapeOutcome == SpanOutcome.OK && handler.hasEnd()) {
             profile.ownTimesUs.accept(Math.max(0, handler.getDurationUs() - waitTimeUs));
         }

@@ -188,10 +188,10 @@ final class KubernetesCluster {
      * name that no Service has may be an alias.
      */
     Match matchCalledHost(TracedCall call, String host) {
-        if (call.hosts().isEmpty()) {
+        if (call.requestHosts().isEmpty()) {
             return Match.YES;
         }
-        return Match.ofCases(call.hosts().stream().map(calledHost -> {
+        return Match.ofCases(call.requestHosts().stream().map(calledHost -> {
             // Within a cluster, a name with two labels is that of a Service and its namespace.
             String firstLabel = MeshNames.formatName(calledHost.split("\\.", 2)[0]);
             String name = calledHost.matches("[^.]+\\.[^.]+") && !calledHost.equals(host)

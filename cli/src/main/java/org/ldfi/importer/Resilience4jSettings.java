@@ -136,6 +136,7 @@ final class Resilience4jSettings implements CallPolicy.Source {
     private CallPolicy readPolicy(List<Instance> instances, TracedCall call, boolean isVersionOne) {
         CallPolicy policy = new CallPolicy(instances.get(instances.size() - 1).origin);
         policy.hasTracedAttempts = true;
+        policy.finalAttemptsByResult = call.finalAttemptsByResult();
         for (Instance instance : instances) {
             try {
                 addInstance(instance, call, isVersionOne, policy);

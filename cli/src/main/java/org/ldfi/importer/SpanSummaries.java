@@ -22,6 +22,8 @@ import org.ldfi.model.Credentials;
 final class SpanSummaries {
     /** The callee that a client names. */
     static final String PEER = "peer";
+    /** The host of the request, if {@link #PEER} is another, logical name. */
+    static final String HOST = "host";
     /** A hash of the path without its ids, or of the RPC method. It is equal in a client, its retries and its server, and absent without either. */
     static final String REQUEST = "request";
     /** A hash of the host and port that a client calls. */
@@ -180,7 +182,13 @@ final class SpanSummaries {
                             Integer.toString(authority.hashCode()),
                             StringUtils.defaultIfEmpty(StringUtils.substringAfterLast(authority, ':'), "80"));
         });
-        tags.put(PEER, findPeer(span, origin.address()));
+        String peer = findPeer(span, origin.address());
+        tags.put(PEER, peer);
+        String host = parseHost(
+                StringUtils.defaultIfEmpty(span.findTag("server.address", "net.peer.name"), origin.address()));
+        if (!host.isEmpty() && !host.equals(peer)) {
+            tags.put(HOST, host);
+        }
         if (!originText.isEmpty()) {
             tags.put(ORIGIN, origin.hash());
         }
@@ -364,13 +372,18 @@ final class SpanSummaries {
 
     /** Returns the empty string if {@code span} names its callee only by an address. */
     private String findPeer(TraceSpan span, String origin) {
-        String peer = convertCached(peersByAddress, StringUtils.defaultIfEmpty(span.findPeerTag(), origin), address -> {
-            String host = UrlPaths.removeCredentials(address).orElse("").replaceFirst("^([^:]*):\\d+$", "$1");
-            return ADDRESS.matcher(host).matches() ? "" : host;
-        });
+        String peer = parseHost(StringUtils.defaultIfEmpty(span.findPeerTag(), origin));
         return peer.isEmpty()
                 ? StringUtils.defaultIfEmpty(span.findStoreType(), span.isQuery() ? "database" : "")
                 : peer;
+    }
+
+    /** Returns the empty string if {@code text} has no host name. */
+    private String parseHost(String text) {
+        return convertCached(peersByAddress, text, address -> {
+            String host = UrlPaths.removeCredentials(address).orElse("").replaceFirst("^([^:]*):\\d+$", "$1");
+            return ADDRESS.matcher(host).matches() ? "" : host;
+        });
     }
 
     /** Returns the empty string for a tag whose values must not be copied. */

@@ -1,6 +1,7 @@
 package org.ldfi.importer;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.ldfi.importer.RequestLine.Protocol;
@@ -11,15 +12,19 @@ import org.ldfi.importer.RequestLine.Protocol;
  * @param caller a service
  * @param lines never empty
  * @param hosts the names under which the caller addresses the callee
+ * @param requestHosts {@code hosts}, with the host of the request in place of a logical name where a span has both
  * @param errorStatuses the HTTP statuses from 500 and the gRPC statuses with which the callee has failed
+ * @param finalAttemptsByResult for each failure with which a call has ended, the fewest attempts of such a call
  */
 record TracedCall(
         String caller,
         EndpointId callee,
         List<RequestLine> lines,
         Set<String> hosts,
+        Set<String> requestHosts,
         Set<String> ports,
-        Set<String> errorStatuses) {
+        Set<String> errorStatuses,
+        Map<String, Integer> finalAttemptsByResult) {
     /** Returns {@code UNKNOWN} unless all lines that show a protocol have the same. */
     Protocol getProtocol() {
         List<Protocol> protocols = lines.stream()

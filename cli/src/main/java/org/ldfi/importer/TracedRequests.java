@@ -1,13 +1,16 @@
 package org.ldfi.importer;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.mesh.Result;
 
 /** The requests of one endpoint to one callee, by which configuration selects its routes and retries. Its size is bounded. */
 final class TracedRequests {
@@ -15,6 +18,8 @@ final class TracedRequests {
 
     private final Set<String> encodedLines = new HashSet<>();
     private final TreeSet<String> hosts = new TreeSet<>();
+    private final TreeSet<String> requestHosts = new TreeSet<>();
+    private final Map<String, Integer> finalAttemptsByResult = new HashMap<>();
     private final TreeSet<String> ports = new TreeSet<>();
     private final TreeSet<String> errorStatuses = new TreeSet<>();
     /** Stands for all lines once there are too many. */
@@ -33,10 +38,16 @@ final class TracedRequests {
             commonPrefix = StringUtils.getCommonPrefix(encodedLines.toArray(String[]::new));
         }
         addValue(hosts, attempt.getSpan().findTag(SpanSummaries.PEER));
+        addValue(requestHosts, attempt.getSpan().findTag(SpanSummaries.HOST, SpanSummaries.PEER));
         addValue(ports, attempt.getSpan().findTag(SpanSummaries.PORT));
         if (isError) {
             addValue(errorStatuses, attempt.getSpan().findTag(SpanSummaries.ERROR_STATUS));
         }
+    }
+
+    /** Records that a call has ended with {@code result} after {@code attemptCount} attempts. */
+    void addFinalFailure(Result result, int attemptCount) {
+        finalAttemptsByResult.merge(result.getLabel(), attemptCount, Math::min);
     }
 
     private static void addValue(NavigableSet<String> values, String value) {
@@ -49,6 +60,6 @@ final class TracedRequests {
         List<RequestLine> lines = commonPrefix != null || encodedLines.isEmpty()
                 ? List.of(RequestLine.decodeLine(Objects.toString(commonPrefix, "")))
                 : encodedLines.stream().sorted().map(RequestLine::decodeLine).toList();
-        return new TracedCall(caller, callee, lines, hosts, ports, errorStatuses);
+        return new TracedCall(caller, callee, lines, hosts, requestHosts, ports, errorStatuses, finalAttemptsByResult);
     }
 }

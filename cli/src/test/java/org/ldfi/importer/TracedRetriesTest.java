@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 
 /** A failure is retried or ignored only as far as the traces and the application's configuration show that together. */
 class TracedRetriesTest {
@@ -80,6 +81,41 @@ class TracedRetriesTest {
                         "application.yml", "resilience4j.retry.configs.default: {retryExceptions: [ConnectException]}")
                 .addConfig("shop.yml", "resilience4j.retry.instances.bank: " + instance)
                 .assertMesh(expectedParts + "; !names a traced service");
+    }
+
+    @Test
+    @ExpectedFailure
+    void aServiceWhoseFileHasNoKeyOfSpringInheritsFromTheSharedFile() {
+        new ImportSources(directory)
+                .addTraces(createPurchase())
+                .addConfig("application.yml", RETRY.formatted("Exception"))
+                .addConfig("shop.yml", "server: {port: 8080}")
+                .assertMesh("attempts: 3");
+    }
+
+    @Test
+    void theFailureOfTheLastAllowedAttemptStaysRetried() {
+        TestSpan exhausted = createRequest(
+                502,
+                createCall("bank", "POST /pay", 2, 500),
+                createCall("bank", "POST /pay", 20, 500),
+                createClient(40, 1040, "http.request.method=POST url.full=http://bank/pay error=timeout"));
+
+        new ImportSources(directory)
+                .addTraces(createPurchase(), createRetry(500), exhausted)
+                .addConfig("shop.yml", RETRY.formatted("Exception"))
+                .assertMesh("retry_on: [error, timeout, unavailable]  # assumed from; !show no such retry");
+    }
+
+    @Test
+    void aRetryWithANewIdStaysARetryBesideAnotherRouteOfItsCallee() {
+        TestSpan login = createCall("bank", "GET /login", 2, 200);
+
+        new ImportSources(directory)
+                .addTraces(
+                        createRequest(200, login, createLookup(17, 20, 200)),
+                        createRequest(200, login, createLookup(17, 20, 500), createLookup(42, 40, 200)))
+                .assertMesh("retry_on: [error]; !fallback:");
     }
 
     @Test

@@ -106,6 +106,22 @@ class TrafficSelectionTest {
                 .assertMesh(expectedParts);
     }
 
+    @ParameterizedTest
+    @CsvSource({"bank, attempts: 5  # configured", "bank-internal, !attempts: 5"})
+    void theHostOfTheRequestSelectsTheRouteWhateverItsPeerService(String calledHost, String expectedParts) {
+        TestSpan call = TestSpan.createCall("bank", "POST /pay", 2, 200)
+                .withTags("peer.service=payments url.full=http://" + calledHost + "/pay");
+
+        new ImportSources(directory)
+                .addTraces(createRequest(200, call))
+                .addConfig(
+                        "k8s.yaml",
+                        BANK.formatted(""),
+                        SERVICE.formatted("bank-internal", "app: bank"),
+                        ROUTE.formatted("bank"))
+                .assertMesh(expectedParts);
+    }
+
     private ImportSources createSources(String calledHost) {
         return new ImportSources(directory)
                 .addTraces(createRequest(
