@@ -8,6 +8,7 @@ double charge in the same way. Neither target hid an attempt.
 **Cause.** Only failures were repeated in a new process.
 
 **Fix.** `ExternalTarget` repeats the first pass with each fault in a new process, which then replaces the old one. A difference is nondeterminism, so the campaign has no verdict.
+A second tester hid the cache behind two replicas whose crashes each pass alone, so the first 2 s of repeats now take every pass.
 
 **Cost and limits.** A repeat costs the start of a process. All repeats of one machine get 2 s plus a tenth of the elapsed time, so with many faults or a slow start they are a sample, smallest sets first. An experiment of over a second is not repeated,
 since that would double its round. Such a target can still pass on retained state (`known-issues/targets/slow-target-passes-on-retained-state`).

@@ -85,27 +85,39 @@ class BaselineReuseTest {
     @CsvSource({"retrys, 3, no run increments", "retries, 0, PASS", "requests, 0, 4 of 4 digests"})
     void warmStartHasTheCoverageGapOfAMisspeltCounter(String assertedCounter, int exitCode, String expectedText)
             throws IOException {
-        Path script = Files.writeString(directory.resolve("target.py"), """
+        Path script = Files.writeString(
+                directory.resolve("target.py"), """
                 import json, sys
                 import ldfi_target
                 asserted_counter = sys.argv.pop()
+                requests = []
+                sys.stdin = (requests.append(json.loads(line)["request"]) or line for line in sys.stdin)
 
                 def write_answer(answer):
                     has_retry = any(span["name"] == "payment.charge@2" for span in answer["spans"])
                     counters = ["requests"] * (asserted_counter == "requests") + ["retries"] * has_retry
-                    print(json.dumps({**answer, "asserted_counters": [asserted_counter], "incremented_counters": counters}), flush=True)
+                    asserted_counters = [asserted_counter] if requests[-1]["kind"] == "buy" else []
+                    print(json.dumps({**answer, "asserted_counters": asserted_counters, "incremented_counters": counters}), flush=True)
 
                 ldfi_target.write_answer = write_answer
-                """ + TARGET_SCRIPT);
+                """ + TARGET_SCRIPT.replace("\"attributes_traced\", ", ""));
         String command = "PYTHONPATH='"
                 + Examples.findFile("targets/checkout.py").getParent() + "' python3 -B '" + script + "' idempotent ";
+        Path requests =
+                Files.writeString(directory.resolve("requests.jsonl"), "{\"kind\": \"browse\"}\n{\"kind\": \"buy\"}\n");
         String formerCounter = assertedCounter.replace("retrys", "retries");
-        runCampaign("first", List.of("--target-command", command + formerCounter))
+        runCampaign("first", List.of("--target-command", command + formerCounter, "--requests", requests))
                 .assertExitCode(ExitCode.OK);
 
         CommandResult second = runCampaign(
                 "second",
-                List.of("--target-command", command + assertedCounter, "--baseline", directory.resolve("first")));
+                List.of(
+                        "--target-command",
+                        command + assertedCounter,
+                        "--requests",
+                        requests,
+                        "--baseline",
+                        directory.resolve("first")));
 
         assertThat(second.assertExitCode(exitCode).out()).contains(expectedText);
     }

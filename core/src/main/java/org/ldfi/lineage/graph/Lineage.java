@@ -77,6 +77,7 @@ public final class Lineage {
     private SharedRules sharedRules = new SharedRules(RulePromises.NONE, Map.of());
     private SpanExports exports = SpanExports.NONE;
     private int version;
+    private boolean lacksDigests;
 
     public Lineage(List<Long> seeds, List<Request> requests, List<String> classBy, FaultFilter filter) {
         this.seeds = seeds;
@@ -100,6 +101,7 @@ public final class Lineage {
             sharedRules.importFacts(delta.getReused());
         }
         version++;
+        lacksDigests = delta.getLacksDigests();
         delta.getFragmentsList().forEach(fragment -> graphs.computeIfAbsent(fragment.getGraphKey(), this::createGraph));
         graphs.values().forEach(graph -> graph.lineageVersion = version);
         delta.getFragmentsList()
@@ -139,12 +141,12 @@ public final class Lineage {
     }
 
     /**
-     * Returns the facts that a later campaign may reuse, or nothing if the target reports no digests.
+     * Returns the facts that a later campaign may reuse, or nothing if a run has reported no digests.
      *
      * @param guessFinder returns the index of an experiment that shows a fact in that campaign's warm start, or -1
      */
     public Optional<ReusableLineage> exportFacts(ToIntFunction<FactSource> guessFinder) {
-        return sharedRules.serviceDigests.isEmpty()
+        return lacksDigests || sharedRules.serviceDigests.isEmpty()
                 ? Optional.empty()
                 : Optional.of(sharedRules
                         .exportFacts(guessFinder)
@@ -189,6 +191,8 @@ public final class Lineage {
                 .setStructured(evidence.structured())
                 .setAttributesTraced(evidence.attributesTraced())
                 .setIsMesh(evidence.promises().exports() != null)
+                .setLacksDigests(evidence.promises().exports() == null
+                        && evidence.promises().serviceDigests().isEmpty())
                 .addAllRulePromises(evidence.promises().rules().listNames());
         if (!evidence.promises().serviceDigests().equals(sharedRules.serviceDigests)) {
             observation.putAllServiceDigests(new TreeMap<>(evidence.promises().serviceDigests()));

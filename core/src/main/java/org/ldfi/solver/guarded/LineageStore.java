@@ -38,6 +38,7 @@ final class LineageStore {
     private int publishedClassCount;
     private boolean offersProbes;
     private boolean isMesh;
+    private boolean hasRunWithoutDigests;
     private Map<String, String> serviceDigests = Map.of();
     private List<ExportMessage> exports = List.of();
     private final @Nullable ByteString warmLineage;
@@ -116,6 +117,7 @@ final class LineageStore {
         if (parsed.hasFragment() && !experiment.isProbe()) {
             pinRulePromises(parsed.getRulePromisesList());
             pinDigests(parsed.getServiceDigestsMap());
+            hasRunWithoutDigests |= parsed.getLacksDigests();
         }
         if (parsed.getStructured()) {
             addObservation(parsed, countedIndex);
@@ -181,7 +183,7 @@ final class LineageStore {
         if (!hasPublishedFragment && unpublished.getFragmentsCount() > 0) {
             hasPublishedFragment = true;
             unpublished.putAllServiceDigests(serviceDigests).setSearchVersion(SearchVersion.CURRENT);
-            if (warmLineage != null) {
+            if (warmLineage != null && !hasRunWithoutDigests) {
                 reuseBaseline(warmLineage);
             }
         }
@@ -189,6 +191,7 @@ final class LineageStore {
                 .setAttributesTraced(partition.isAttributesTraced())
                 .addAllRulePromises(getRulePromises())
                 .addAllExports(exports)
+                .setLacksDigests(hasRunWithoutDigests)
                 .build()
                 .toByteString();
         unpublished.clear();

@@ -118,9 +118,10 @@ public final class ExternalTarget implements Target {
         checkFaultKinds(experiment.faults().faults().stream().map(Fault::kind).toList());
         counterNames.addRun(answer.evidence(), answer.assertedCounters(), answer.incrementedCounters());
         Promises promises = answer.evidence().promises();
-        // A warm start skips the runs that could show a misspelt counter, so it needs a run that rules one out.
-        boolean usesAllCounters = answer.incrementedCounters().containsAll(answer.assertedCounters());
-        return answer.evidence().withPromises(promises.withServiceDigests(usesAllCounters ? serviceDigests : Map.of()));
+        // A warm start skips the runs that could show a misspelt counter. An answer without digests prevents it.
+        boolean mayBeMisspelt =
+                experiment.faults().size() == 0 && !answer.incrementedCounters().containsAll(answer.assertedCounters());
+        return answer.evidence().withPromises(promises.withServiceDigests(mayBeMisspelt ? Map.of() : serviceDigests));
     }
 
     @Override

@@ -13,7 +13,7 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 
 /**
- * Chooses the passes that a new process repeats: the first with each fault, within a budget of time. A pass may rest on state that an earlier
+ * Chooses the passes that a new process repeats: all within an initial budget of time, and then the first with each fault. A pass may rest on state that an earlier
  * experiment has left in its process, such as a filled cache. Thread-safe.
  */
 final class RetainedStateCheck {
@@ -50,7 +50,7 @@ final class RetainedStateCheck {
         return isInCampaign
                 && elapsedMs <= MAX_EXPERIMENT_MS
                 && spentMs < INITIAL_BUDGET_MS + (getTimeMs() - startMs) / AGE_DIVISOR
-                && checkedFaults.addAll(faults.faults());
+                && (checkedFaults.addAll(faults.faults()) || (faults.size() > 0 && spentMs < INITIAL_BUDGET_MS));
     }
 
     synchronized void recordRepeat(long elapsedMs) {

@@ -17,7 +17,18 @@ class RetainedStateCheckTest {
     }
 
     @Test
-    void onlyTheFirstQuickPassWithAFaultIsRepeated() {
+    void initialBudgetRepeatsASetWhoseFaultsHaveEachPassed() {
+        assertThat(claimRepeat(1)).isFalse();
+        assertThat(claimRepeat(1, "crash:a.0")).isTrue();
+        assertThat(claimRepeat(1, "crash:a.1")).isTrue();
+        assertThat(claimRepeat(1, "crash:a.0", "crash:a.1")).isTrue();
+    }
+
+    @Test
+    void afterThatOnlyTheFirstQuickPassWithAFaultIsRepeated() {
+        check.recordRepeat(2000);
+        nowMs = 20_000;
+
         assertThat(claimRepeat(1)).isFalse();
         assertThat(claimRepeat(36_000, "crash:a.0")).isFalse();
         assertThat(claimRepeat(1, "crash:a.0")).isTrue();
