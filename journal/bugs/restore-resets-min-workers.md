@@ -3,6 +3,8 @@
 - **Found by:** an independent model tester of [the fix for other clusters' backups](restore-ignores-min-workers.md), which had caused it.
 - **Symptom:** `min_workers` went from 5 to 1, and a retired worker gave a PASS.
 - **Cause:** A backup before 0.7.0 names no cluster. If no local log was related to it, it counted as foreign.
-- **Fix:** Such a backup keeps its retirements, and the larger of two values applies: its own, and the configured one less those retirements. At first they were not subtracted, and a second tester got a `min_workers` that the remaining workers could not meet.
+- **Fix:** Such a backup keeps its retirements, and the larger of two values applies: its own, and the configured one.
+- **Failed:** A second tester got a `min_workers` that the remaining workers could not meet, so each retirement was subtracted. A third then got a PASS with two of three workers dead, because another cluster's retirements counted too.
+  That was worse, and is undone. The entry would have to name the configured workers. `known-issues/cluster/restore-raises-min-workers` shows what remains.
 - **Test:** `MembershipTest.aRestoreOfAnAmbiguousBackupKeepsItsRetirementsAndTheLargerMinWorkers`.
 - **Cost:** After such a restore a cluster may need `set-min-workers` before it issues a verdict; `status` says so.

@@ -113,16 +113,13 @@ public final class Membership {
         }
     }
 
-    /**
-     * As {@link #applyRestore}, for a backup that may be this cluster's own. Its retirements stay, and each lowers {@code minWorkers}
-     * by one, though not below the backup's value.
-     */
+    /** As {@link #applyRestore}, for a backup that may be this cluster's own. Its retirements and a larger {@code min_workers} stay. */
     void applyAmbiguousRestore(long newRestoreId, int minWorkers) {
         List<WorkerRecord> retiredRecords = recordsById.values().stream()
                 .filter(record -> record.getState() == WorkerState.WORKER_STATE_RETIRED)
                 .toList();
         if (newRestoreId != restoreId) {
-            applyRestore(newRestoreId, Math.max(minWorkers - retiredRecords.size(), getMinWorkers()));
+            applyRestore(newRestoreId, Math.max(minWorkers, getMinWorkers()));
             retiredRecords.forEach(this::putRecord);
         }
     }

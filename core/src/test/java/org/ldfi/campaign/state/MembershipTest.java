@@ -51,7 +51,7 @@ class MembershipTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 5", "6, 5", "8, 7"})
+    @CsvSource({"1, 5", "7, 7"})
     void aRestoreOfAnAmbiguousBackupKeepsItsRetirementsAndTheLargerMinWorkers(int configuredCount, int expectedCount) {
         MembershipRecord.Builder record = MembershipRecord.newBuilder().setMinWorkers(5);
         record.addWorkersBuilder()
