@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# OLD_LAUNCHER (default: release 0.6.0) creates the cluster and the backup. Controls: OLD_LAUNCHER=$1, or KEEP_DISK=1.
+# LDFI_0_6_0 creates the cluster and the backup. KEEP_DISK=1 is a control.
 source "$(dirname "$0")/common.sh"
 old_ldfi=${LDFI_0_6_0:?}
 cat > mesh.yaml <<'MESH'
