@@ -5,5 +5,3 @@
 - **Cause:** Each document had at most one owner.
 - **Fix:** A default file without an owner precedes the files of each service in its directory.
 - **Test:** `TracedRetriesTest.aServiceInheritsFromTheSharedFileOfItsConfigRepository`.
-
-**Open.** A service's file without a `spring` or `resilience4j` key is not recognized, so that service inherits nothing. Both files are listed. `aServiceWhoseFileHasNoKeyOfSpringInheritsFromTheSharedFile` is expected to fail.

@@ -142,7 +142,8 @@ final class EnvoySettings implements CallPolicy.Source {
 
     private static boolean isNamedBy(VirtualHost host, TracedCall call) {
         return host.node().listTexts("domains").stream()
-                .anyMatch(domain -> call.hosts().contains(StringUtils.substringBefore(domain, ':')));
+                .anyMatch(domain -> call.hosts()
+                        .contains(StringUtils.substringBefore(domain, ':').toLowerCase(Locale.ROOT)));
     }
 
     @Override

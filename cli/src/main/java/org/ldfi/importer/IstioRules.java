@@ -15,6 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.Strings;
 
 /** Selects the VirtualServices or the DestinationRules that may apply to a call. */
 final class IstioRules {
@@ -137,13 +138,14 @@ final class IstioRules {
         if (!host.startsWith("*")) {
             return isInNamespace == Match.NO ? Match.MAYBE : Match.YES;
         } else if (!clusterHost.matches()) {
-            return Match.of(call.hosts().stream().anyMatch(name -> name.endsWith(host.substring(1))));
+            return Match.of(call.hosts().stream().anyMatch(name -> Strings.CI.endsWith(name, host.substring(1))));
         }
         boolean isExternal = cluster.listResources(service).findAny().isEmpty()
                 && !call.hosts().isEmpty()
                 && call.hosts().stream()
-                        .allMatch(name ->
-                                name.contains(".") && !name.contains(".svc") && !name.startsWith(service + "."));
+                        .allMatch(name -> name.contains(".")
+                                && !name.contains(".svc")
+                                && !Strings.CI.startsWith(name, service + "."));
         if (isExternal) {
             return host.equals("*") ? Match.MAYBE : Match.NO;
         }

@@ -90,7 +90,11 @@ final class IstioSettings implements CallPolicy.Source {
     }
 
     private IstioRules.Selection selectRules(TracedCall call, Predicate<ConfigNode> filter) {
-        return destinationRules.selectRules(call, List.of(call.callee().service()), filter);
+        // A callee that only peer.service names has the rules of its host.
+        Stream<String> hosts =
+                call.hosts().stream().map(cluster::resolveHost).filter(name -> !services.containsKey(name));
+        return destinationRules.selectRules(
+                call, Stream.concat(Stream.of(call.callee().service()), hosts).toList(), filter);
     }
 
     private List<Forwarding> listForwardings(TracedCall call) {

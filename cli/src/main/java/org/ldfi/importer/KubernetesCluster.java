@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -128,12 +129,17 @@ final class KubernetesCluster {
     /** Returns the traced service at {@code host}, or else the name that it would have. */
     String resolveHost(String host) {
         String name = MeshNames.formatHostName(host);
-        return servicesByHost.getOrDefault(name, name);
+        String lowerCaseName = name.toLowerCase(Locale.ROOT);
+        return serviceNames.contains(name) ? name : servicesByHost.getOrDefault(lowerCaseName, lowerCaseName);
     }
 
     /** Returns the Services of {@code service} that {@code hosts} name, or else those with its own name, or else all. */
     private List<ConfigNode> listServices(String service, Set<String> hosts) {
         List<ConfigNode> resources = resourcesByService.getOrDefault(service, List.of());
+        if (resources.isEmpty()) {
+            // No Service has the name of a callee that only peer.service names.
+            return listNamedServices(hosts);
+        }
         // The host of one pod has the name of its Service in the second label.
         return Stream.<Predicate<String>>of(
                         name -> hosts.stream().anyMatch(host -> host.equals(name) || host.startsWith(name + ".")),
@@ -145,6 +151,12 @@ final class KubernetesCluster {
                 .filter(selected -> !selected.isEmpty())
                 .findFirst()
                 .orElse(resources);
+    }
+
+    private List<ConfigNode> listNamedServices(Set<String> hosts) {
+        return hosts.stream()
+                .flatMap(host -> serviceResourcesByName.getOrDefault(host.split("\\.", 2)[0], List.of()).stream())
+                .toList();
     }
 
     /** Returns the labels that the pods behind {@code hosts} may have to have, with {@code labels} among them. */
@@ -163,9 +175,7 @@ final class KubernetesCluster {
         List<Workload> labelled = listServingWorkloads(service).stream()
                 .filter(workload -> !workload.podLabels().isEmpty())
                 .toList();
-        List<ConfigNode> named = hosts.stream()
-                .flatMap(host -> serviceResourcesByName.getOrDefault(host.split("\\.", 2)[0], List.of()).stream())
-                .toList();
+        List<ConfigNode> named = listNamedServices(hosts);
         return (named.isEmpty() ? listServices(service, hosts) : named)
                 .stream()
                         .filter(resource -> {
@@ -188,22 +198,22 @@ final class KubernetesCluster {
      * name that no Service has may be an alias.
      */
     Match matchCalledHost(TracedCall call, String host) {
-        if (call.requestHosts().isEmpty()) {
+        if (call.hosts().isEmpty()) {
             return Match.YES;
         }
-        return Match.ofCases(call.requestHosts().stream().map(calledHost -> {
+        return Match.ofCases(call.hosts().stream().map(calledHost -> {
             // Within a cluster, a name with two labels is that of a Service and its namespace.
             String firstLabel = MeshNames.formatName(calledHost.split("\\.", 2)[0]);
-            String name = calledHost.matches("[^.]+\\.[^.]+") && !calledHost.equals(host)
+            String name = calledHost.matches("[^.]+\\.[^.]+") && !calledHost.equalsIgnoreCase(host)
                     ? firstLabel
                     : MeshNames.formatHostName(calledHost);
-            if (name.equals(MeshNames.formatHostName(host))) {
+            if (name.equalsIgnoreCase(MeshNames.formatHostName(host))) {
                 return Match.YES;
             }
             if (servicesByHost.containsKey(name)) {
                 return Match.NO;
             }
-            return name.equals(call.callee().service()) ? Match.YES : Match.MAYBE;
+            return name.equalsIgnoreCase(call.callee().service()) ? Match.YES : Match.MAYBE;
         }));
     }
 

@@ -77,7 +77,8 @@ final class MeshConfiguration {
             } else if (document.findText("kind").isPresent()) {
                 omissions.add("the resources of the kind '" + MeshNames.formatName(document.getText("kind"))
                         + "' are not imported");
-            } else if (SpringApplications.isSpringDocument(document)) {
+            } else if (SpringApplications.isSpringDocument(document)
+                    || SpringApplications.isServiceFile(document, documents, services.keySet())) {
                 springDocuments.add(document);
             } else {
                 omissions.add(document.formatLocation()

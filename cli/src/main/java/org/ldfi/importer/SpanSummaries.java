@@ -184,8 +184,7 @@ final class SpanSummaries {
         });
         String peer = findPeer(span, origin.address());
         tags.put(PEER, peer);
-        String host = parseHost(
-                StringUtils.defaultIfEmpty(span.findTag("server.address", "net.peer.name"), origin.address()));
+        String host = findHost(span, origin.address());
         if (!host.isEmpty() && !host.equals(peer)) {
             tags.put(HOST, host);
         }
@@ -376,6 +375,21 @@ final class SpanSummaries {
         return peer.isEmpty()
                 ? StringUtils.defaultIfEmpty(span.findStoreType(), span.isQuery() ? "database" : "")
                 : peer;
+    }
+
+    /** Returns the host name of the request, or the empty string if the span has at most an IP address. */
+    private String findHost(TraceSpan span, String origin) {
+        for (String address : List.of(
+                span.findTag("server.address"),
+                span.findTag("net.peer.name"),
+                origin,
+                span.findTag("peer.hostname", "client.name"))) {
+            String host = address.isEmpty() ? "" : parseHost(address);
+            if (!host.isEmpty()) {
+                return host;
+            }
+        }
+        return "";
     }
 
     /** Returns the empty string if {@code text} has no host name. */

@@ -24,6 +24,9 @@ final class SpringApplications {
             Pattern.compile("(bootstrap|application)(?:-(.+))?\\.(yaml|yml|properties)");
 
     private static final List<String> EXTENSIONS = List.of("yaml", "yml", "properties");
+    /** The prefixes of Spring's properties that other programs use too. */
+    private static final List<String> COMMON_PREFIXES = List.of("server", "management", "logging", "eureka");
+
     private static final String CONFIG_DIRECTORY = "config";
 
     /** @param profiles the conditions of the document, or none if it is always active */
@@ -42,10 +45,27 @@ final class SpringApplications {
     }
 
     static boolean isSpringDocument(ConfigNode document) {
-        return hasPrefix(document, "spring")
-                || DEFAULT_FILE
-                        .matcher(String.valueOf(document.getFile().getFileName()))
-                        .matches();
+        return hasPrefix(document, "spring") || isInDefaultFile(document);
+    }
+
+    /**
+     * Returns whether {@code document} is in the file of a service in a repository of Spring Cloud Config. Its name does not suffice, since
+     * an OpenAPI description or a Compose file may have that too.
+     */
+    static boolean isServiceFile(ConfigNode document, List<ConfigNode> documents, Set<String> serviceNames) {
+        String name =
+                StringUtils.substringBefore(String.valueOf(document.getFile().getFileName()), '.');
+        return serviceNames.contains(MeshNames.formatName(name))
+                && COMMON_PREFIXES.stream().anyMatch(prefix -> hasPrefix(document, prefix))
+                && documents.stream()
+                        .anyMatch(other ->
+                                other.getDirectory().equals(document.getDirectory()) && isInDefaultFile(other));
+    }
+
+    private static boolean isInDefaultFile(ConfigNode document) {
+        return DEFAULT_FILE
+                .matcher(String.valueOf(document.getFile().getFileName()))
+                .matches();
     }
 
     private static boolean hasPrefix(ConfigNode document, String prefix) {

@@ -11,8 +11,7 @@ import org.ldfi.importer.RequestLine.Protocol;
  *
  * @param caller a service
  * @param lines never empty
- * @param hosts the names under which the caller addresses the callee
- * @param requestHosts {@code hosts}, with the host of the request in place of a logical name where a span has both
+ * @param hosts the host names of the requests, in lower case. A logical name stands for the host only if the span has no host name
  * @param errorStatuses the HTTP statuses from 500 and the gRPC statuses with which the callee has failed
  * @param finalAttemptsByResult for each failure with which a call has ended, the fewest attempts of such a call
  */
@@ -21,7 +20,6 @@ record TracedCall(
         EndpointId callee,
         List<RequestLine> lines,
         Set<String> hosts,
-        Set<String> requestHosts,
         Set<String> ports,
         Set<String> errorStatuses,
         Map<String, Integer> finalAttemptsByResult) {

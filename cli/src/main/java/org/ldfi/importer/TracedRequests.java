@@ -3,6 +3,7 @@ package org.ldfi.importer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -18,7 +19,6 @@ final class TracedRequests {
 
     private final Set<String> encodedLines = new HashSet<>();
     private final TreeSet<String> hosts = new TreeSet<>();
-    private final TreeSet<String> requestHosts = new TreeSet<>();
     private final Map<String, Integer> finalAttemptsByResult = new HashMap<>();
     private final TreeSet<String> ports = new TreeSet<>();
     private final TreeSet<String> errorStatuses = new TreeSet<>();
@@ -37,8 +37,11 @@ final class TracedRequests {
         } else if (!line.isEmpty() && encodedLines.add(line) && encodedLines.size() > MAX_VALUE_COUNT) {
             commonPrefix = StringUtils.getCommonPrefix(encodedLines.toArray(String[]::new));
         }
-        addValue(hosts, attempt.getSpan().findTag(SpanSummaries.PEER));
-        addValue(requestHosts, attempt.getSpan().findTag(SpanSummaries.HOST, SpanSummaries.PEER));
+        addValue(
+                hosts,
+                attempt.getSpan()
+                        .findTag(SpanSummaries.HOST, SpanSummaries.PEER)
+                        .toLowerCase(Locale.ROOT));
         addValue(ports, attempt.getSpan().findTag(SpanSummaries.PORT));
         if (isError) {
             addValue(errorStatuses, attempt.getSpan().findTag(SpanSummaries.ERROR_STATUS));
@@ -60,6 +63,6 @@ final class TracedRequests {
         List<RequestLine> lines = commonPrefix != null || encodedLines.isEmpty()
                 ? List.of(RequestLine.decodeLine(Objects.toString(commonPrefix, "")))
                 : encodedLines.stream().sorted().map(RequestLine::decodeLine).toList();
-        return new TracedCall(caller, callee, lines, hosts, requestHosts, ports, errorStatuses, finalAttemptsByResult);
+        return new TracedCall(caller, callee, lines, hosts, ports, errorStatuses, finalAttemptsByResult);
     }
 }

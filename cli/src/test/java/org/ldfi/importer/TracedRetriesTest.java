@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ldfi.ExpectedFailure;
 
 /** A failure is retried or ignored only as far as the traces and the application's configuration show that together. */
 class TracedRetriesTest {
@@ -84,13 +83,22 @@ class TracedRetriesTest {
     }
 
     @Test
-    @ExpectedFailure
     void aServiceWhoseFileHasNoKeyOfSpringInheritsFromTheSharedFile() {
         new ImportSources(directory)
                 .addTraces(createPurchase())
                 .addConfig("application.yml", RETRY.formatted("Exception"))
                 .addConfig("shop.yml", "server: {port: 8080}")
                 .assertMesh("attempts: 3");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"shop.yml, openapi: 3.0.0", "other/shop.yml, server.port: 8080", "values.yml, server.port: 8080"})
+    void anUnrelatedFileDoesNotInheritFromTheSharedFile(String fileName, String text) {
+        new ImportSources(directory)
+                .addTraces(createPurchase())
+                .addConfig("application.yml", RETRY.formatted("Exception"))
+                .addConfig(fileName, text)
+                .assertMesh("!attempts: 3; names a traced service; this is no configuration");
     }
 
     @Test
