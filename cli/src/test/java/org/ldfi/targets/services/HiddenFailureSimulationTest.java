@@ -315,6 +315,141 @@ class HiddenFailureSimulationTest extends SimulationTestBase {
         assertFinding(result, STORE_ERROR, isDefective);
     }
 
+    /** After the store has been killed, the service answers with a fallback for {@code fallbackSeconds}. The check accepts that only under faults. */
+    @ParameterizedTest
+    @CsvSource({"9999, true", "1, false", "30, false"})
+    void aFallbackAfterARestartMustEnd(int fallbackSeconds, boolean isDefective) throws TargetException {
+        CampaignResult result = runCampaign(SPEC, "", system -> new FallbackFront(system) {
+            private int killCount = system.storeKillCount;
+
+            @Override
+            boolean needsFallback(String context) {
+                if (killCount != system.storeKillCount) {
+                    killCount = system.storeKillCount;
+                    isDegraded = true;
+                    scheduleTask(Duration.ofSeconds(fallbackSeconds), () -> isDegraded = false);
+                }
+                return system.sendCall("store.0", "/item", context) != OK || isDegraded;
+            }
+        });
+
+        assertFinding(result, STORE_CRASH, isDefective);
+    }
+
+    /** A call without a timeout holds the only connection. Without repeats there is no burst that would show it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFallbackBesideAHungConnectionMustEnd(boolean isDefective) throws TargetException {
+        CampaignResult result = runCampaign(SPEC, "repeats: 1", system -> new FallbackFront(system) {
+            @Override
+            boolean needsFallback(String context) {
+                if (!isDegraded) {
+                    isDegraded = system.sendCallWithoutTimeout("store.0", "/item", context, () -> isDegraded = false)
+                            .isEmpty();
+                    if (isDegraded && !isDefective) {
+                        scheduleTask(Duration.ofSeconds(5), () -> isDegraded = false);
+                    }
+                }
+                return isDegraded;
+            }
+        });
+
+        assertFinding(result, Fault.parse("drop-request:store.get.item@1"), isDefective);
+    }
+
+    /** Its check accepts a fallback only under faults. */
+    private abstract static class FallbackFront extends SimulatedFront {
+        private final SimulatedSystem system;
+        boolean isDegraded;
+
+        FallbackFront(SimulatedSystem system) {
+            super(system, SPEC);
+            this.system = system;
+        }
+
+        abstract boolean needsFallback(String context);
+
+        @Override
+        int handleOrder(String orderId, String context) {
+            if (needsFallback(context)) {
+                corruptedOrders.add(orderId);
+            }
+            return OK;
+        }
+
+        @Override
+        boolean isViolated(String orderId) {
+            return super.isViolated(orderId) && !system.hasCheckedFaults;
+        }
+    }
+
+    /** Five errors open a breaker for 3 s. The defective one repeats the charge of its half-open trial. The store keeps {@code recordLimit} charges. */
+    @ParameterizedTest
+    @CsvSource({"12, true", "13, true", "5, false", "10, false", "13, false"})
+    void anEvictionInTheControlDoesNotExcuseADoubleCharge(int recordLimit, boolean isDefective) throws TargetException {
+        assertFinding(runDoubleChargeCampaign(recordLimit, isDefective, false), STORE_ERROR, isDefective);
+    }
+
+    @Test
+    void aDoubleChargeOfARejectedOrderIsFound() throws TargetException {
+        assertFinding(runDoubleChargeCampaign(1000, true, true), STORE_ERROR, true);
+    }
+
+    /** The control charges each request that the open breaker has rejected, and so evicts the record of the last run of its burst. */
+    @Test
+    @ExpectedFailure
+    void anEvictionInTheControlDoesNotExcuseADoubleChargeOfARejectedOrder() throws TargetException {
+        assertFinding(runDoubleChargeCampaign(14, true, true), STORE_ERROR, true);
+    }
+
+    /** With {@code chargesRejectedOrder}, the defect instead charges the order that has opened the breaker twice, once it is half-open. */
+    private CampaignResult runDoubleChargeCampaign(int recordLimit, boolean isDefective, boolean chargesRejectedOrder)
+            throws TargetException {
+        return runCampaign(SPEC, "", system -> new SimulatedFront(system, SPEC) {
+            private final List<String> charges = new ArrayList<>();
+            private int errorCount;
+            private boolean isHalfOpen;
+            private String trialOrderId;
+            private String rejectedOrderId;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                if (errorCount == 5) {
+                    return RecoveringFront.UNAVAILABLE;
+                }
+                int status = system.sendCall("store.0", "/item", context);
+                errorCount = status >= ERROR ? errorCount + 1 : 0;
+                if (errorCount == 5) {
+                    isHalfOpen = true;
+                    rejectedOrderId = orderId;
+                    scheduleTask(Duration.ofSeconds(3), () -> errorCount = 0);
+                }
+                if (status != OK) {
+                    return RecoveringFront.UNAVAILABLE;
+                }
+                charges.add(orderId);
+                if (trialOrderId != null && isDefective) {
+                    charges.add(trialOrderId);
+                }
+                if (isHalfOpen && isDefective && chargesRejectedOrder) {
+                    charges.addAll(List.of(rejectedOrderId, rejectedOrderId));
+                }
+                trialOrderId = isHalfOpen && !chargesRejectedOrder ? orderId : null;
+                isHalfOpen = false;
+                return OK;
+            }
+
+            @Override
+            boolean isViolated(String orderId) {
+                long chargeCount = charges.stream()
+                        .skip(Math.max(0, charges.size() - recordLimit))
+                        .filter(orderId::equals)
+                        .count();
+                return chargeCount > 1 || (chargeCount == 0 && system.checkedStatus == OK);
+            }
+        });
+    }
+
     /** The check needs the record of each successful order, and the store keeps only the latest {@code recordLimit}. */
     @ParameterizedTest
     @ValueSource(ints = {2, 5, 9, 10, 15})

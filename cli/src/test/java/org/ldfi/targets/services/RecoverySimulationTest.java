@@ -243,6 +243,22 @@ class RecoverySimulationTest extends SimulationTestBase {
         assertThat(result.failuresByFault()).containsKey(Fault.parse("crash:store.0"));
     }
 
+    /** The first streak of passes is one request longer than the later ones, as with a small token bucket. */
+    @ParameterizedTest
+    @CsvSource({"1, 5", "2, 4", "2, 5", "2, 10"})
+    void aPeriodicFailureThatBeginsLateIsNoRetryBudget(int replicaCount, int period) throws TargetException {
+        CampaignResult result = runMarkDownCampaign(replicaCount, 2, number -> number > 1 && number % period == 1);
+
+        assertThat(result.failuresByFault()).containsKey(Fault.parse("crash:store.0"));
+    }
+
+    /** A budget of one retry per minute behind three replicas gives the same sequence, and requests without faults do not refill it. */
+    @Test
+    @ExpectedFailure
+    void aFailureWithAPeriodOfThreeThatBeginsLateIsNoRetryBudget() throws TargetException {
+        aPeriodicFailureThatBeginsLateIsNoRetryBudget(2, 3);
+    }
+
     @Test
     void aFallbackThatLeaksAfterHealthChecksIsNoRetryBudget() throws TargetException {
         assertThat(runMarkDownCampaign(1, 2, number -> number > 6).failuresByFault())

@@ -16,22 +16,47 @@ public final class RetryBudgets {
 
     private RetryBudgets() {}
 
+    /** What a survey shows about a retry budget. */
+    public enum Evidence {
+        SPENT_BUDGET,
+        NO_BUDGET,
+        /** A small token bucket and a periodic failure that begins late both give this sequence. See {@link #isRefilled}. */
+        AMBIGUOUS
+    }
+
     /**
-     * Returns whether the failures of {@code survey} come more often once they have begun, as they do when a budget is spent. A periodic or
+     * Classifies whether the failures of {@code survey} come more often once they have begun, as they do when a budget is spent. A periodic or
      * random failure is about as rare after its first occurrence as before it. {@code earlierPassCount} passes preceded the failure of another series.
      */
-    public static boolean isSpentBudget(int earlierPassCount, List<Observation> survey) {
-        int firstIndex =
-                (int) survey.stream().takeWhile(run -> run.failure() == null).count();
-        List<Observation> laterRuns = survey.subList(Math.min(firstIndex + 1, survey.size()), survey.size());
+    public static Evidence classifySurvey(int earlierPassCount, List<Observation> survey) {
+        List<Observation> laterRuns = listLaterRuns(survey);
         long failureCount =
                 laterRuns.stream().filter(run -> run.failure() != null).count();
         double passesPerFailure = (laterRuns.size() - failureCount) / (failureCount + 1.0);
-        int passCount = Math.min(earlierPassCount, firstIndex);
+        int passCount = Math.min(earlierPassCount, countLeadingPasses(survey));
         // The first bound excludes a short period, and the second most random failures.
         boolean isMuchMoreFrequent = passesPerFailure < Math.min(passCount - 0.5, (passCount + 1) / 2.0);
+        if (failureCount > 0 && isMuchMoreFrequent) {
+            return Evidence.SPENT_BUDGET;
+        }
         // A small token bucket fails only a little more often, but it never again lasts as long as when it was full.
-        return failureCount > 0 && (isMuchMoreFrequent || countLongestStreak(laterRuns) < passCount);
+        return failureCount > 0 && countLongestStreak(laterRuns) < passCount ? Evidence.AMBIGUOUS : Evidence.NO_BUDGET;
+    }
+
+    /**
+     * Returns whether {@code nextSeries}, which followed {@code survey} and requests without faults on the same processes, outlasts each streak
+     * after the first failure of {@code survey}. Those requests refill a token bucket, but do not lengthen the period of a failure.
+     */
+    public static boolean isRefilled(List<Observation> survey, List<Observation> nextSeries) {
+        return countLeadingPasses(nextSeries) > countLongestStreak(listLaterRuns(survey));
+    }
+
+    private static int countLeadingPasses(List<Observation> runs) {
+        return (int) runs.stream().takeWhile(run -> run.failure() == null).count();
+    }
+
+    private static List<Observation> listLaterRuns(List<Observation> survey) {
+        return survey.subList(Math.min(countLeadingPasses(survey) + 1, survey.size()), survey.size());
     }
 
     private static int countLongestStreak(List<Observation> runs) {

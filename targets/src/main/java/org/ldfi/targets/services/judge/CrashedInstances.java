@@ -115,6 +115,7 @@ final class CrashedInstances {
             }
             laterRun = driver.findFailureAfterRestart();
         }
+        laterRun = laterRun == null ? driver.findLastingFallback() : laterRun;
         return laterRun == null ? null : result.run().withLaterFailure(laterRun);
     }
 

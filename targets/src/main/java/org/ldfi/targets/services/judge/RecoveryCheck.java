@@ -80,11 +80,15 @@ final class RecoveryCheck {
      *
      * @param laterRunCount how many runs of the series followed it
      * @param checkTime if its repeated check has failed: when, since the start of the series
+     * @param laterPollCount if that check belongs to a request without faults after the series: how many such requests followed it
      */
     private record FailedRun(
-            Observation run, int laterRunCount, @Nullable Duration checkTime) {
+            Observation run,
+            int laterRunCount,
+            @Nullable Duration checkTime,
+            @Nullable Integer laterPollCount) {
         FailedRun(Observation run) {
-            this(run, 0, null);
+            this(run, 0, null, null);
         }
 
         Failure getFailure() {
@@ -223,10 +227,18 @@ final class RecoveryCheck {
         if (DelayedRuns.hasOnlyInstanceFaults(watch.getFaults())) {
             List<Observation> survey = sendSurvey();
             Observation lastRun = survey.get(survey.size() - 1);
+            RetryBudgets.Evidence evidence =
+                    RetryBudgets.classifySurvey(series.results().size() - 1, survey);
+            boolean isBudget = evidence == RetryBudgets.Evidence.SPENT_BUDGET;
+            if (evidence == RetryBudgets.Evidence.AMBIGUOUS && lease.sandbox().isHealthy()) {
+                List<Observation> nextSeries = sendSeriesAfterRefill(series);
+                lastRun = nextSeries.get(nextSeries.size() - 1);
+                isBudget = RetryBudgets.isRefilled(survey, nextSeries);
+            }
             if (lastRun.failure() != null && lastRun.failure().isExit()) {
                 return new QuiescenceResult.Failed(lastRun, true, null);
             }
-            if (!RetryBudgets.isSpentBudget(series.results().size() - 1, survey)) {
+            if (!isBudget) {
                 return new QuiescenceResult.Failed(
                         seen.run(), survey.stream().anyMatch(run -> run.failure() != null), null);
             }
@@ -299,6 +311,19 @@ final class RecoveryCheck {
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         lease.sandbox().closeHungConnections();
         executor.executeScenario(watch.createSetup(isWholeSystem, driver.hasRestartableState()));
+        return sendSeriesWithoutSetup(pacingSeries);
+    }
+
+    /** Sends requests without faults, and then another series like {@code series}. If the former keep failing, returns only that failure. */
+    private List<Observation> sendSeriesAfterRefill(Series series)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        lease.sandbox().closeHungConnections();
+        Observation failedRun = driver.findUnrecoveredRequest(RunMode.JUDGED, countRequiredPasses(series));
+        return failedRun == null ? sendSeriesWithoutSetup(null).listRuns() : List.of(failedRun);
+    }
+
+    private Series sendSeriesWithoutSetup(@Nullable Series pacingSeries)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         FaultSet faults = pacingSeries == null ? watch.getFaults() : FaultSet.EMPTY;
         Series series = new Series(new ArrayList<>(), environment.time.getNanos(), new ArrayList<>());
         Observation run = driver.executeRun(faults, hasSeparateRepeats() ? RunMode.DELAYED : watch.mode());
@@ -392,15 +417,16 @@ final class RecoveryCheck {
             return new FailedRun(cause.withLaterFailure(laterRun));
         }
         FailedRun failure = repeatChecks(series);
-        RunResult laterPass = driver.getFirstPolledPass();
+        List<RunResult> polls = driver.listPolledResults();
+        RunResult laterPass = polls.isEmpty() ? null : polls.get(0);
         Duration checkTime = environment.time.measureTimeSince(series.startNanos());
         Failure laterFailure = failure == null && laterPass != null ? repeatCheck(laterPass) : null;
         if (laterPass != null && laterFailure != null) {
-            // The last run of the control has as many later requests, which may have evicted its record.
-            return new FailedRun(cause.withLaterFailure(laterPass.run().withFailure(laterFailure)), 0, checkTime);
+            return new FailedRun(
+                    cause.withLaterFailure(laterPass.run().withFailure(laterFailure)), 0, checkTime, polls.size() - 1);
         }
-        if (failure == null && watch.mode().repeatsRequest()) {
-            laterRun = awaitUsualCalls(series);
+        if (failure == null) {
+            laterRun = watch.mode().repeatsRequest() ? awaitUsualCalls(series) : driver.findLastingFallback();
         }
         return laterRun == null ? failure : new FailedRun(cause.withLaterFailure(laterRun));
     }
@@ -485,7 +511,7 @@ final class RecoveryCheck {
                 ? environment.time.measureTimeSince(pacingSeries.startNanos())
                 : seen.checkTime();
         for (int count = 1; ; count++) {
-            FailedRun control = runControl(pacingSeries, requestCount, failureTime, seen.checkTime() != null);
+            FailedRun control = runControl(pacingSeries, requestCount, failureTime, seen);
             if (control == null || count >= ControlRuns.countRequiredFailures(control.run())) {
                 return control;
             }
@@ -493,7 +519,7 @@ final class RecoveryCheck {
     }
 
     private @Nullable FailedRun runControl(
-            Series pacingSeries, int requestCount, @Nullable Duration failureTime, boolean repeatsChecks)
+            Series pacingSeries, int requestCount, @Nullable Duration failureTime, FailedRun seen)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         Series control = sendSeries(true, pacingSeries);
         Observation failedRun = control.getLastRun().failure() == null
@@ -501,8 +527,8 @@ final class RecoveryCheck {
                 : control.getLastRun();
         if (failedRun == null && failureTime != null) {
             awaitTime(control, failureTime);
-            if (repeatsChecks) {
-                return repeatChecks(control);
+            if (seen.checkTime() != null) {
+                return seen.laterPollCount() == null ? repeatChecks(control) : repeatPollCheck(seen.laterPollCount());
             }
             failedRun = driver.findImmediateFailure(1);
         }
@@ -517,10 +543,22 @@ final class RecoveryCheck {
             RunResult result = series.results().get(series.results().size() - 1 - laterRunCount);
             Failure failure = repeatCheck(result);
             if (failure != null) {
-                return new FailedRun(result.run().withFailure(failure), laterRunCount, checkTime);
+                return new FailedRun(result.run().withFailure(failure), laterRunCount, checkTime, null);
             }
         }
         return null;
+    }
+
+    /** Repeats the check of the control's request that {@code laterPollCount} requests have followed. They may have evicted its record. */
+    private @Nullable FailedRun repeatPollCheck(int laterPollCount)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        List<RunResult> polls = driver.listPolledResults();
+        if (polls.isEmpty()) {
+            return null;
+        }
+        RunResult result = polls.get(Math.max(0, polls.size() - 1 - laterPollCount));
+        Failure failure = repeatCheck(result);
+        return failure == null ? null : new FailedRun(result.run().withFailure(failure));
     }
 
     private @Nullable Failure repeatCheck(RunResult result)

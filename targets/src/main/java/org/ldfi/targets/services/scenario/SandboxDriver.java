@@ -2,11 +2,10 @@ package org.ldfi.targets.services.scenario;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -54,6 +53,9 @@ public final class SandboxDriver {
 
     /** How long a breaker that several requests have opened may stay open. It exceeds the 60 s that are resilience4j's default. */
     private static final Duration MAX_BREAKER_TIME = Duration.ofSeconds(65);
+
+    private static final Predicate<Observation> MAY_RECOVER =
+            run -> !Objects.requireNonNull(run.failure()).isUntraced();
     /** A message without a trace id is named after its instance. */
     private static final Pattern MESSAGE_LOCATION = Pattern.compile("[^./]+\\.[0-9]+\\..+");
 
@@ -67,12 +69,11 @@ public final class SandboxDriver {
     /** The instances that may hold state, and that ldfi can restart. */
     private final Set<String> suspectInstances;
 
-    /** For each fault set, the names of the calls of its first passing run that the baseline lacks. */
-    private final Map<FaultSet, Set<String>> newCallNamesByFaults = new HashMap<>();
+    private final RepeatComparison repeatComparison = new RepeatComparison();
 
     private @Nullable Observation latestRun;
     private @Nullable RunResult latestResult;
-    private @Nullable RunResult firstPolledPass;
+    private final List<RunResult> polledResults = new ArrayList<>();
     private int requestCount;
 
     private boolean isIsolated;
@@ -196,7 +197,7 @@ public final class SandboxDriver {
             return latestRun;
         }
         if (faults.size() > 0 && latestRun.failure() == null && latestRun.slowPath() == null) {
-            compareRepeat(faults, latestRun);
+            repeatComparison.compareRepeat(attempt, baseline, faults, latestRun);
         }
         if (faults.size() == 0 && isOwnBaseline) {
             if (requestCount > 1 && !lease.sandbox().getRegistry().hasServedFaults()) {
@@ -262,18 +263,6 @@ public final class SandboxDriver {
             environment.limitResetInterval(attempt.experiment().withoutFaults(), 1);
             environment.invalidations.invalidateAttempts();
             attempt.checkCurrent();
-        }
-    }
-
-    /** A call that only some runs of {@code faults} make may depend on the number of requests, and so also come without faults. */
-    private void compareRepeat(FaultSet faults, Observation run) {
-        Set<String> callNames = run.streamCalls().map(Call::callName).collect(Collectors.toSet());
-        baseline.runs().stream()
-                .flatMap(Observation::streamCalls)
-                .map(Call::callName)
-                .forEach(callNames::remove);
-        if (!newCallNamesByFaults.computeIfAbsent(faults, key -> callNames).equals(callNames)) {
-            attempt.cache().addUnconfirmedCall(attempt.experiment());
         }
     }
 
@@ -457,21 +446,29 @@ public final class SandboxDriver {
                         ? RunMode.CHECK_IGNORED
                         : RunMode.RECOVERING,
                 1,
-                Collections.max(
-                        List.of(RECONNECTION_TIME, environment.file.timing().lateWindow())),
+                getReconnectionWindow(),
                 false,
                 this::mayBeReconnecting);
+    }
+
+    /** A check may accept a fallback if it is told faults. Returns a request whose check is told none, and still fails after a window; or null. */
+    public @Nullable Observation findLastingFallback()
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        return environment.file.expectation().command() == null
+                        || (hasLostMemory && environment.getProfile().hasGlobalCheck(attempt.experiment()))
+                ? null
+                : pollRequests(RunMode.JUDGED, 1, getReconnectionWindow(), false, MAY_RECOVER);
+    }
+
+    private Duration getReconnectionWindow() {
+        return Collections.max(
+                List.of(RECONNECTION_TIME, environment.file.timing().lateWindow()));
     }
 
     /** As {@link #findFailingRequest}, after several requests with faults. A failure counts only if it outlasts any breaker that they have opened, or violates the check. */
     public @Nullable Observation findUnrecoveredRequest(RunMode mode, int passCount)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        return pollRequests(
-                mode,
-                passCount,
-                getRecoveryTimeout(),
-                false,
-                run -> !Objects.requireNonNull(run.failure()).isUntraced());
+        return pollRequests(mode, passCount, getRecoveryTimeout(), false, MAY_RECOVER);
     }
 
     /** Returns whether the requests of the latest test of a recovery failed in several ways. The wait, or those requests, may have caused the last. */
@@ -479,9 +476,11 @@ public final class SandboxDriver {
         return polledReasons.size() > 1;
     }
 
-    /** Returns the first request of the latest test of a recovery that has passed with its check, or null. */
-    public @Nullable RunResult getFirstPolledPass() {
-        return firstPolledPass;
+    /** Returns the requests of the latest test of a recovery, from the first that has passed with its check. */
+    public List<RunResult> listPolledResults() {
+        return polledResults.stream()
+                .dropWhile(result -> result.run().failure() != null)
+                .toList();
     }
 
     public Duration getRecoveryTimeout() {
@@ -504,7 +503,7 @@ public final class SandboxDriver {
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         long startNanos = environment.clock.getNanos();
         polledReasons.clear();
-        firstPolledPass = null;
+        polledResults.clear();
         int requiredPassCount = Math.max(minPassCount, baseline.predecessors().size());
         // A check that counts what all runs have left needs the reset, so one further request gets both.
         boolean defersCheck =
@@ -516,8 +515,10 @@ public final class SandboxDriver {
             if (defersCheck && run.failure() == null && passCount == requiredPassCount - 1) {
                 run = executeRun(attempt, FaultSet.EMPTY, mode, comparesCalls);
             }
+            if (!defersCheck) {
+                polledResults.add(getLatestResult());
+            }
             if (run.failure() == null) {
-                firstPolledPass = firstPolledPass == null && !defersCheck ? latestResult : firstPolledPass;
                 passCount++;
                 continue;
             }
