@@ -53,9 +53,6 @@ public final class SandboxDriver {
 
     /** How long a breaker that several requests have opened may stay open. It exceeds the 60 s that are resilience4j's default. */
     private static final Duration MAX_BREAKER_TIME = Duration.ofSeconds(65);
-
-    private static final Predicate<Observation> MAY_RECOVER =
-            run -> !Objects.requireNonNull(run.failure()).isUntraced();
     /** A message without a trace id is named after its instance. */
     private static final Pattern MESSAGE_LOCATION = Pattern.compile("[^./]+\\.[0-9]+\\..+");
 
@@ -457,7 +454,11 @@ public final class SandboxDriver {
         return environment.file.expectation().command() == null
                         || (hasLostMemory && environment.getProfile().hasGlobalCheck(attempt.experiment()))
                 ? null
-                : pollRequests(RunMode.JUDGED, 1, getReconnectionWindow(), false, MAY_RECOVER);
+                : pollRequests(RunMode.JUDGED, 1, getReconnectionWindow(), false, SandboxDriver::mayRecover);
+    }
+
+    private static boolean mayRecover(Observation failedRun) {
+        return !Objects.requireNonNull(failedRun.failure()).isUntraced();
     }
 
     private Duration getReconnectionWindow() {
@@ -468,7 +469,7 @@ public final class SandboxDriver {
     /** As {@link #findFailingRequest}, after several requests with faults. A failure counts only if it outlasts any breaker that they have opened, or violates the check. */
     public @Nullable Observation findUnrecoveredRequest(RunMode mode, int passCount)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        return pollRequests(mode, passCount, getRecoveryTimeout(), false, MAY_RECOVER);
+        return pollRequests(mode, passCount, getRecoveryTimeout(), false, SandboxDriver::mayRecover);
     }
 
     /** Returns whether the requests of the latest test of a recovery failed in several ways. The wait, or those requests, may have caused the last. */
