@@ -208,6 +208,10 @@ final class IstioSettings implements CallPolicy.Source {
         if (!policies.isEmpty() && sidecarsByCaller.get(call.caller()) == Match.MAYBE) {
             omissions.add("the manifests do not show that each call of " + call.caller() + " passes an Istio sidecar");
             policies.add(new CallPolicy(policies.get(0).origin));
+        } else if (!policies.isEmpty() && cluster.mayAddressPod(call)) {
+            omissions.add(call.caller() + " calls " + call.callee().service()
+                    + " at an IP address that may be that of a pod, to which Istio applies no route");
+            policies.add(new CallPolicy(policies.get(0).origin));
         }
         return policies;
     }

@@ -26,6 +26,7 @@ final class KubernetesCluster {
 
     private final Set<String> serviceNames;
     private final List<Workload> workloads;
+    private final List<Workload> rollouts;
     private final Map<String, List<Workload>> namedWorkloadsByService = new HashMap<>();
     private final Map<String, List<Workload>> selectedWorkloadsByService = new HashMap<>();
     /** The Service resources, by the traced service that they lead to. */
@@ -37,7 +38,8 @@ final class KubernetesCluster {
 
     KubernetesCluster(List<ConfigNode> resources, Set<String> serviceNames, Collection<String> omissions) {
         this.serviceNames = serviceNames;
-        workloads = Workload.listWorkloads(resources);
+        workloads = Workload.listWorkloads(resources, "Deployment", "StatefulSet");
+        rollouts = Workload.listWorkloads(resources, "Rollout");
         workloads.forEach(workload -> findService(workload)
                 .ifPresent(service -> namedWorkloadsByService
                         .computeIfAbsent(service, key -> new ArrayList<>())
@@ -193,6 +195,26 @@ final class KubernetesCluster {
                         .min(Comparator.comparing(ConfigNode::formatLocation));
     }
 
+    /** Returns the Argo Rollouts that run the pods of {@code service}, and keep all their replicas behind {@code serviceResource}. */
+    List<Workload> listRollouts(String service, ConfigNode serviceResource) {
+        String name = serviceResource.getText("metadata", "name");
+        Map<String, String> selector = serviceResource.readLabels("spec", "selector");
+        selector.remove("rollouts-pod-template-hash");
+        return rollouts.stream()
+                .filter(rollout -> listServingWorkloads(service).stream()
+                        .allMatch(workload -> workload.hasLabels(selector)
+                                && workload.name().equals(rollout.getOrigin().getText("spec", "workloadRef", "name"))))
+                .filter(rollout -> rollout.mayBeInNamespace(Workload.getNamespace(serviceResource)))
+                .filter(rollout -> rollout.findNode("spec", "strategy")
+                        .filter(strategy -> strategy.getText("blueGreen", "activeService")
+                                        .equals(name)
+                                || (strategy.getText("canary", "stableService").equals(name)
+                                        && !strategy.findBoolean("canary", "dynamicStableScale")
+                                                .orElse(false)))
+                        .isPresent())
+                .toList();
+    }
+
     /**
      * Returns whether {@code call} addresses {@code host}. A client may record the name of the traced service in place of a host, and a
      * name that no Service has may be an alias.
@@ -233,6 +255,18 @@ final class KubernetesCluster {
     /** Returns whether the name of {@code service} resolves to the address of a Service, and not to those of its pods. */
     boolean hasVirtualAddress(String service, Set<String> hosts) {
         return !listServices(service, hosts).isEmpty() && !isHeadless(service, hosts);
+    }
+
+    /** Returns whether {@code call} has an IP address that is not known to be its Service's. Few manifests declare that address. */
+    boolean mayAddressPod(TracedCall call) {
+        List<String> declaredAddresses = listServices(call.callee().service(), call.hosts()).stream()
+                .flatMap(resource -> Stream.concat(
+                        Stream.of(resource.getText("spec", "clusterIP")),
+                        resource.listTexts("spec", "clusterIPs").stream()))
+                .filter(address -> !address.isEmpty())
+                .toList();
+        return !declaredAddresses.containsAll(call.ipAddresses())
+                && !(declaredAddresses.isEmpty() && call.hasSharedAddress());
     }
 
     /** Returns whether Istio parses HTTP on the port of {@code call}. It detects the protocol of a port that declares none. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,8 @@ final class KubernetesSettings {
     private final List<ConfigNode> autoscalers;
     private final Collection<String> omissions;
     private final Map<String, Map<String, Object>> services;
+    /** Those whose replicas {@link #applyPartialSelector} has set. */
+    private final Set<String> partialServices = new HashSet<>();
 
     /** {@code services} maps each name to its keys. */
     KubernetesSettings(
@@ -104,18 +107,31 @@ final class KubernetesSettings {
                         service.put("owner", SourcedValue.ofConfigured(MeshNames.formatName(owner.getText()), owner)));
     }
 
-    /** Leaves the callee of {@code call} one replica if its Service selects only some pods. Call it after {@link #applyWorkloads}. */
+    /** Leaves the callee of {@code call} one replica if its Service selects only some pods, unless those are all of a Rollout. Call it after {@link #applyWorkloads}. */
     void applyPartialSelector(TracedCall call) {
         String name = call.callee().service();
         cluster.findPartialSelector(name, call.hosts()).ifPresent(resource -> {
             Map<String, Object> service = Objects.requireNonNull(services.get(name));
-            service.put("replicas", SourcedValue.ofConfigured(1, resource, true));
+            Optional<Workload> rollout = cluster.listRollouts(name, resource).stream()
+                    .min(Comparator.comparingInt(this::countReplicas))
+                    .filter(workload ->
+                            countReplicas(workload) > 0 && countReplicas(workload) <= MeshLimits.MAX_REPLICAS);
+            if (rollout.isEmpty()) {
+                service.put("replicas", SourcedValue.ofConfigured(1, resource, true));
+                omissions.add(resource.formatLocation()
+                        + ": the Service selects a label that no pod template has, so it is assumed to select one pod");
+            } else if (!partialServices.contains(name)
+                    || countReplicas(rollout.get()) < StepValues.getNumber(service, "replicas")) {
+                service.put(
+                        "replicas",
+                        SourcedValue.ofConfigured(
+                                countReplicas(rollout.get()), rollout.get().getOrigin()));
+            }
+            partialServices.add(name);
             List<String> zones = StepValues.listTexts(service, "zones");
             if (!zones.isEmpty()) {
                 service.put("zones", SourcedValue.ofConfigured(zones.subList(0, 1), resource, true));
             }
-            omissions.add(resource.formatLocation()
-                    + ": the Service selects a label that no pod template has, so it is assumed to select one pod");
         });
     }
 

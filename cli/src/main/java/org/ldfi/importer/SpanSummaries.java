@@ -24,6 +24,8 @@ final class SpanSummaries {
     static final String PEER = "peer";
     /** The host of the request, if {@link #PEER} is another, logical name. */
     static final String HOST = "host";
+    /** Present if the request has an IP address of another machine as its host. */
+    static final String IP_ADDRESS = "ip-address";
     /** A hash of the path without its ids, or of the RPC method. It is equal in a client, its retries and its server, and absent without either. */
     static final String REQUEST = "request";
     /** A hash of the host and port that a client calls. */
@@ -79,6 +81,9 @@ final class SpanSummaries {
     private static final Pattern RPC_NAME = Pattern.compile("/?(?:\\w++\\.)++\\w++/\\w++");
     private static final Pattern ADDRESS =
             Pattern.compile("localhost|[\\d.]++|\\[?[\\p{XDigit}]*+:[\\p{XDigit}:.]*:[\\p{XDigit}.]*+]?");
+    /** Captures an IP address, unless it is a loopback address, from a host with an optional scheme and port. */
+    private static final Pattern REMOTE_ADDRESS = Pattern.compile(
+            "(?:http://(?:[^@]*+@)?)?\\[?(?!127\\.|::1(?:]|$))(\\d++(?:\\.\\d++){3}|\\p{XDigit}*+:\\p{XDigit}*+:[\\p{XDigit}:.]*+)]?(?::\\d++)?");
     /** Matches the namespaces of the semantic conventions, and the words of personal values. */
     private static final Pattern EXCLUDED_KEY = Pattern.compile(
             "(?i)^(?:https?|url|net|network|server|client|peer|rpc|grpc|db|messaging|otel|span|thread|process|host|k8s|cloud|code|error|exception|sampler|internal|"
@@ -100,6 +105,7 @@ final class SpanSummaries {
     private final Map<String, String> namesBySpanName = new HashMap<>();
     private final Map<String, String> segmentsWithoutIds = new HashMap<>();
     private final Map<String, String> peersByAddress = new HashMap<>();
+    private final Map<String, String> ipAddressesByHost = new HashMap<>();
     private final Map<String, String> attributeKeysByTag = new HashMap<>();
 
     TraceSpan summarizeSpan(TraceSpan span) {
@@ -187,6 +193,16 @@ final class SpanSummaries {
         String host = findHost(span, origin.address());
         if (!host.isEmpty() && !host.equals(peer)) {
             tags.put(HOST, host);
+        }
+        String ipAddress = convertCached(
+                ipAddressesByHost,
+                StringUtils.defaultIfEmpty(origin.address(), span.findTag("server.address", "net.peer.name")),
+                text -> {
+                    Matcher address = REMOTE_ADDRESS.matcher(text);
+                    return address.matches() ? address.group(1) : "";
+                });
+        if (!ipAddress.isEmpty()) {
+            tags.put(IP_ADDRESS, ipAddress);
         }
         if (!originText.isEmpty()) {
             tags.put(ORIGIN, origin.hash());

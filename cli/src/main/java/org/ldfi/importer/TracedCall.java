@@ -12,6 +12,8 @@ import org.ldfi.importer.RequestLine.Protocol;
  * @param caller a service
  * @param lines never empty
  * @param hosts the host names of the requests, in lower case. A logical name stands for the host only if the span has no host name
+ * @param ipAddresses those that requests have in place of a host name
+ * @param hasSharedAddress whether there is one such address, and several instances have answered at it
  * @param errorStatuses the HTTP statuses from 500 and the gRPC statuses with which the callee has failed
  * @param finalAttemptsByResult for each failure with which a call has ended, the fewest attempts of such a call
  */
@@ -20,6 +22,8 @@ record TracedCall(
         EndpointId callee,
         List<RequestLine> lines,
         Set<String> hosts,
+        Set<String> ipAddresses,
+        boolean hasSharedAddress,
         Set<String> ports,
         Set<String> errorStatuses,
         Map<String, Integer> finalAttemptsByResult) {

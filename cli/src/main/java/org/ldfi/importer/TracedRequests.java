@@ -22,6 +22,9 @@ final class TracedRequests {
     private final Map<String, Integer> finalAttemptsByResult = new HashMap<>();
     private final TreeSet<String> ports = new TreeSet<>();
     private final TreeSet<String> errorStatuses = new TreeSet<>();
+    private final TreeSet<String> ipAddresses = new TreeSet<>();
+    /** The instances that have answered at {@code ipAddresses}. */
+    private final TreeSet<String> addressedInstances = new TreeSet<>();
     /** Stands for all lines once there are too many. */
     private @Nullable String commonPrefix;
 
@@ -43,6 +46,11 @@ final class TracedRequests {
                         .findTag(SpanSummaries.HOST, SpanSummaries.PEER)
                         .toLowerCase(Locale.ROOT));
         addValue(ports, attempt.getSpan().findTag(SpanSummaries.PORT));
+        String ipAddress = attempt.getSpan().findTag(SpanSummaries.IP_ADDRESS);
+        addValue(ipAddresses, ipAddress);
+        if (!ipAddress.isEmpty() && !attempt.callees().isEmpty()) {
+            addValue(addressedInstances, attempt.callees().get(0).instance());
+        }
         if (isError) {
             addValue(errorStatuses, attempt.getSpan().findTag(SpanSummaries.ERROR_STATUS));
         }
@@ -63,6 +71,16 @@ final class TracedRequests {
         List<RequestLine> lines = commonPrefix != null || encodedLines.isEmpty()
                 ? List.of(RequestLine.decodeLine(Objects.toString(commonPrefix, "")))
                 : encodedLines.stream().sorted().map(RequestLine::decodeLine).toList();
-        return new TracedCall(caller, callee, lines, hosts, ports, errorStatuses, finalAttemptsByResult);
+        boolean hasSharedAddress = ipAddresses.size() == 1 && addressedInstances.size() > 1;
+        return new TracedCall(
+                caller,
+                callee,
+                lines,
+                hosts,
+                ipAddresses,
+                hasSharedAddress,
+                ports,
+                errorStatuses,
+                finalAttemptsByResult);
     }
 }

@@ -11,17 +11,17 @@ import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 
 /**
- * A Deployment or StatefulSet, as it may be deployed.
+ * A Deployment, StatefulSet or Argo Rollout, as it may be deployed.
  *
  * @param layers its document, after a patch of it if it has one
  * @param namespace empty if it is unknown
  */
 record Workload(List<ConfigNode> layers, String name, String namespace, Map<String, String> podLabels) {
-    /** Returns each document as a workload, except that one without a selector is a patch if another of its name has one. */
-    static List<Workload> listWorkloads(List<ConfigNode> resources) {
+    /** Returns each document of {@code kinds} as a workload, except that one without a selector is a patch if another of its name has one. */
+    static List<Workload> listWorkloads(List<ConfigNode> resources, String... kinds) {
         List<Workload> workloads = new ArrayList<>();
         resources.stream()
-                .filter(resource -> resource.hasKind("Deployment", "StatefulSet"))
+                .filter(resource -> resource.hasKind(kinds))
                 .collect(Collectors.groupingBy(
                         resource -> resource.getText("metadata", "name"), TreeMap::new, Collectors.toList()))
                 .forEach((name, documents) -> {

@@ -122,6 +122,79 @@ class TrafficSelectionTest {
                 .assertMesh(expectedParts);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            url.full=http://10.1.0.5:8080/pay                | null      | 1 | !attempts: 5; may be that of a pod
+            url.full=http://[fd00::5]/pay                    | null      | 1 | !attempts: 5; may be that of a pod
+            url.full=http://10.1.0.5/pay peer.service=bank   | null      | 1 | !attempts: 5; may be that of a pod
+            url.full=http://10.1.0.5/pay client.name=bank    | null      | 1 | !attempts: 5; may be that of a pod
+            server.address=10.1.0.5                          | null      | 1 | !attempts: 5; may be that of a pod
+            server.address=10.96.0.8                         | 10.96.0.7 | 2 | !attempts: 5; may be that of a pod
+            server.address=10.96.0.8                         | null      | 2 | attempts: 5  # configured; !of a pod
+            url.full=http://10.96.0.7/pay                    | 10.96.0.7 | 1 | attempts: 5  # configured; !of a pod
+            url.full=http://bank/pay server.address=10.1.0.5 | null      | 1 | attempts: 5  # configured; !of a pod
+            url.full=http://127.0.0.1:9000/pay               | null      | 1 | attempts: 5  # configured; !of a pod
+            url.full=http://[::1]:9000/pay                   | null      | 1 | attempts: 5  # configured; !of a pod
+            """)
+    void aCallToTheAddressOfAPodGetsNoRoute(
+            String clientTags, String clusterIp, int secondInstance, String expectedParts) {
+        createAddressedSources(
+                        clusterIp,
+                        createAddressedRequest(clientTags, 1),
+                        createAddressedRequest(clientTags, secondInstance))
+                .assertMesh(expectedParts);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10.1.0.5", "10.96.0.7", "bank"})
+    void oneCallToAPodAmongOthersRemovesTheRoute(String otherHost) {
+        createAddressedSources(
+                        "10.96.0.7",
+                        createAddressedRequest("url.full=http://" + otherHost + "/pay", 1),
+                        createAddressedRequest("url.full=http://10.1.0.6/pay", 2))
+                .assertMesh("!attempts: 5; may be that of a pod");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            replicas: 4, strategy: {canary: {stableService: bank}}                           | replicas: 4  # configured
+            replicas: 2, strategy: {blueGreen: {activeService: bank}}                        | replicas: 2  # configured
+            strategy: {blueGreen: {activeService: bank}}                                     | replicas: 1  # configured
+            replicas: 4, strategy: {canary: {canaryService: bank}}                           | replicas: 1  # assumed from
+            replicas: 4, strategy: {canary: {stableService: bank, dynamicStableScale: true}} | replicas: 1  # assumed from
+            """)
+    void theStableServiceOfARolloutHasItsReplicas(String rolloutKeys, String expectedParts) {
+        createSources("bank")
+                .addConfig(
+                        "k8s.yaml",
+                        BANK.formatted("").replace("StatefulSet", "Deployment"),
+                        SERVICE.formatted("bank", "app: bank, rollouts-pod-template-hash: 5b8f"),
+                        "{kind: Rollout, metadata: {name: bank}, spec: {workloadRef: {kind: Deployment, name: bank}, "
+                                + rolloutKeys + "}}")
+                .assertMesh(expectedParts);
+    }
+
+    private static TestSpan createAddressedRequest(String clientTags, int instance) {
+        return createRequest(
+                200,
+                createClient(
+                        2,
+                        12,
+                        "http.request.method=POST http.response.status_code=200 " + clientTags,
+                        createHandler("bank", "POST /pay", 3, 11, 200).withTags("instance=" + instance)));
+    }
+
+    private ImportSources createAddressedSources(String clusterIp, TestSpan normalTrace, TestSpan otherTrace) {
+        return new ImportSources(directory)
+                .addTraces(normalTrace, otherTrace)
+                .addConfig(
+                        "k8s.yaml",
+                        BANK.formatted(""),
+                        "{kind: Service, metadata: {name: bank}, spec: {clusterIP: " + clusterIp
+                                + ", selector: {app: bank}}}",
+                        ROUTE.formatted("bank"));
+    }
+
     private ImportSources createSources(String calledHost) {
         return new ImportSources(directory)
                 .addTraces(createRequest(
