@@ -21,7 +21,9 @@ with a tolerated error, whereas three retries run into it.
 | A retry in an outage keeps or loses acceptances | Refuted in eight cases: both layouts, a killed and a finished run, with `--accepted` added or removed. The retry's option applies to an unfinished campaign. A finished one stays as it was. |
 | The output of Helm | Six outputs of Helm 4.2, for its own starter chart and for podinfo, give the replicas and notices of 0.6.0. An unrendered chart now gets the remedy in its error. |
 | `--overrides` files of 0.6.0 | Nine model-written files give the mesh or the error of 0.6.0, except that zones now add the scope `zone-loss` and a default zone. |
-| A call to a pod's address gets Istio's routes | Open, from reading. The summaries do not tell such an address from that of a Service or of a local proxy. |
+| A call to a pod's address gets Istio's routes | [Fixed](bugs/import-pod-address-gets-routes.md). |
+| An Argo Rollout gives one replica | [Fixed](bugs/import-rollout-gets-one-replica.md). |
+| Another sample replaces an open set | [Fixed](bugs/other-sample-replaces-open-set.md). |
 
 ## The import of Zipkin files
 

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
 import org.ldfi.report.compare.Comparison.Change;
 import org.ldfi.report.compare.Comparison.Rerun;
@@ -102,13 +103,17 @@ public final class CampaignComparer {
         }
     }
 
-    /** The fix of {@code finding} says nothing about an earlier set that this campaign's options exclude, so that set stays open. */
+    /** The fix of {@code finding} says nothing about an earlier set that this campaign does not cover, so that set stays open, with one request. */
     private Change createOngoingChange(Change earlier, FindingRecord finding) {
         Change change = earlier.createSuccessor(Status.ONGOING, finding, "", false);
-        return earlier.finding().id().equals(finding.id())
-                        && coverage.findExclusion(earlier.finding().faults()).isPresent()
-                ? change.withOtherScopes(earlier.splitScopes())
-                : change;
+        if (!earlier.finding().id().equals(finding.id())
+                || coverage.findGap(earlier.finding().toExperiment()).isEmpty()) {
+            return change;
+        }
+        Set<FaultSet> openSets = new HashSet<>(Set.of(finding.faults()));
+        return change.withOtherScopes(earlier.splitScopes().stream()
+                .filter(scope -> openSets.add(scope.finding().faults()))
+                .toList());
     }
 
     private void keepIncomparableFindings(RunSettings settings) {

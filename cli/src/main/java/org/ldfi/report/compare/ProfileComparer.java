@@ -16,12 +16,20 @@ import org.ldfi.solver.SearchOptions;
 public final class ProfileComparer {
     private final FindingJudge judge;
     private final List<FindingProfile> earlierProfiles;
+    /** The open sets that the baseline has only inherited, so that its profiles lack them. */
+    private final List<FindingRecord> inheritedFindings;
+
     private final Predicate<FaultSet> isInBaselineScope;
 
     public ProfileComparer(CampaignProfiles baseline, FindingJudge judge) {
         this.judge = judge;
-        this.earlierProfiles = listComparableFindings(Comparison.createPending(baseline.getDirectory())).stream()
+        Comparison pending = Comparison.createPending(baseline.getDirectory());
+        this.earlierProfiles = listComparableFindings(pending).stream()
                 .map(baseline::createProfile)
+                .toList();
+        this.inheritedFindings = pending.changes().stream()
+                .flatMap(change -> change.otherScopes().stream())
+                .map(Change::finding)
                 .toList();
         SearchOptions options = baseline.getOptions();
         Coverage coverage = new Coverage(baseline.getResult(), options);
@@ -48,10 +56,11 @@ public final class ProfileComparer {
         Set<String> renamedIds = new HashSet<>();
         CampaignProfiles profiles = judge.getProfiles();
         for (Change change : comparison.changes()) {
-            if (!change.status().isFailing()) {
+            FindingRecord finding = change.finding();
+            boolean isListed = profiles.getResult().findings().contains(finding);
+            if (!change.status().isFailing() || (!isListed && isInherited(finding))) {
                 continue;
             }
-            FindingRecord finding = change.finding();
             List<FindingProfile> own = earlierProfiles.stream()
                     .filter(earlier -> earlier.id().equals(finding.id())
                             || change.inheritedIds().contains(earlier.id()))
@@ -62,7 +71,6 @@ public final class ProfileComparer {
                     new FindingJudge.Reference(
                             own, renamed, false, own.isEmpty() ? faults -> true : isInBaselineScope));
             if (change.status() != Status.NEW && !own.isEmpty()) {
-                boolean isListed = profiles.getResult().findings().contains(finding);
                 changesById.put(finding.id(), change.applyDecision("the baseline", decision, isListed));
             } else if (change.status() == Status.NEW && decision.isCovered()) {
                 String earlierId = renamed.get(0).id();
@@ -80,5 +88,12 @@ public final class ProfileComparer {
                 .values()
                 .removeIf(change -> renamedIds.contains(change.finding().id()) && !change.needsAcceptance());
         return comparison.withChanges(changesById.values());
+    }
+
+    private boolean isInherited(FindingRecord finding) {
+        return inheritedFindings.stream()
+                .anyMatch(earlier -> earlier.id().equals(finding.id())
+                        && earlier.toExperiment().equals(finding.toExperiment())
+                        && earlier.reason().equals(finding.reason()));
     }
 }

@@ -56,6 +56,46 @@ class EarlierFindingsTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"gold, silver", "silver, gold"})
+    void setOfARequestThatLeftTheSampleStaysOpen(String firstTier, String laterTier) {
+        String mesh = """
+                version: 1
+                requests: [{tier: %s}]
+                entry: {call: shop.page, timeout_ms: 5000}
+                services:
+                  shop:
+                    endpoints:
+                      page:
+                        steps:
+                          - {name: gold, call: cart.get, when: {attribute: tier, in: [gold]}, attempts: %d, timeout_ms: 500}
+                          - {name: silver, call: cart.get, when: {attribute: tier, in: [silver]}, attempts: %d, timeout_ms: 500}
+                  cart: {endpoints: {get: {steps: [{call: db.get, timeout_ms: 50}]}}}
+                  db: {endpoints: {get: {}}}
+                """;
+        String partlyFixed =
+                laterTier.equals("gold") ? mesh.formatted(laterTier, 2, 1) : mesh.formatted(laterTier, 1, 2);
+        Run monday = runDatabaseNight("monday", mesh.formatted(firstTier, 1, 1));
+        Run tuesday = runDatabaseNight("tuesday", mesh.formatted(laterTier, 1, 1), "--baseline", monday.path());
+        Run wednesday = runDatabaseNight("wednesday", partlyFixed, "--baseline", tuesday.path());
+        Run thursday = runDatabaseNight("thursday", mesh.formatted(laterTier, 2, 2), "--baseline", wednesday.path());
+
+        assertThat(getFindingId(tuesday)).isEqualTo(getFindingId(monday));
+        assertThat(wednesday.invocation().assertExitCode(ExitCode.FINDINGS).out())
+                .contains("1 ongoing");
+        assertThat(thursday.invocation().assertExitCode(ExitCode.OK).out()).contains("1 resolved");
+    }
+
+    private Run runDatabaseNight(String name, String mesh, Object... options) {
+        return campaigns.runMesh(
+                name,
+                mesh,
+                Stream.concat(
+                                Stream.of("--max-faults=1", "--fault-kinds=drop-request", "--include=*db*"),
+                                Stream.of(options))
+                        .toArray());
+    }
+
     @Test
     void baselineThatLinksToTheOutputDirectoryIsRefused() throws IOException {
         Run monday = campaigns.runMesh("monday", MESH);
