@@ -152,6 +152,9 @@
           <workingDirectory>${maven.multiModuleProjectDirectory}</workingDirectory>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <excludedEnvironmentVariables>CI</excludedEnvironmentVariables>
+          <environmentVariables>
+            <XDG_STATE_HOME>${project.build.directory}/state</XDG_STATE_HOME>
+          </environmentVariables>
           <argLine>-Xmx3g --add-exports=java.base/jdk.internal.module=ALL-UNNAMED</argLine>
           <systemPropertyVariables>
             <!-- Simulated workers warn of every injected fault. -->
@@ -165,6 +168,9 @@
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <excludedEnvironmentVariables>CI</excludedEnvironmentVariables>
+          <environmentVariables>
+            <XDG_STATE_HOME>${project.build.directory}/state</XDG_STATE_HOME>
+          </environmentVariables>
         </configuration>
       </plugin>
       <plugin>

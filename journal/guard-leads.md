@@ -5,7 +5,7 @@ An independent model tester of 0.6.0 left these leads. This is what became of ea
 | lead | result |
 | --- | --- |
 | Aliases of a long scalar exhaust the heap | Fixed: a file may have 100,000,000 characters with its aliases expanded (`MeshFileTest.inputPastALimitIsRefused`). |
-| `unfinished-run.json` names a cluster | A relative path, and one inside the directory, are refused (`ReceivedDirectoryTest.clusterInsideTheDirectoryIsNotOpened`). An author who can also write elsewhere on the reader's machine, at a known path, can still name a cluster. Excluding that would end `show` after an interrupted `run --cluster`. |
+| `unfinished-run.json` names a cluster | A relative path, and one inside the directory, are refused (`ReceivedDirectoryTest.clusterInsideTheDirectoryIsNotOpened`). So is [any cluster that the reader has not used](bugs/received-directory-names-a-cluster.md). |
 | A link as `parts/NAME` | [Fixed](bugs/links-lead-out-of-directory.md). |
 | External entities in a part's `junit.xml` | Refuted. With an entity in each part's file, `report` on the campaign and on a part left the named file out of the combined one. It reads only files that it has just written. |
 | `failing-sets.bin` and `result.json` have no size limit | `result.json` is [read as a stream](bugs/links-lead-out-of-directory.md). A replaced `failing-sets.bin` that expands to 500 MB was refused for its checksum in 0.7 s. With a matching checksum, it would end the reader with the message on its heap, as an honest answer of that size does. No limit tells the two apart. |

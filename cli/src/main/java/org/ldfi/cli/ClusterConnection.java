@@ -45,6 +45,7 @@ final class ClusterConnection implements AutoCloseable {
     ClusterConnection(Path directory, RunDeadline deadline) {
         this.deadline = deadline;
         this.directory = directory;
+        KnownClusters.addCluster(directory);
         this.cluster = RemoteCluster.connect(directory);
         this.client = new CampaignClient(cluster.getClient(), LEADER_TIMEOUT).withCallLimit(this::prepareCallTimeoutMs);
     }

@@ -28,6 +28,7 @@ import org.ldfi.report.store.PartsDirectory;
 import org.ldfi.report.store.StopReason;
 import org.ldfi.report.store.UnfinishedRun;
 import org.ldfi.report.store.UnfinishedRun.ResultLocation;
+import org.ldfi.report.text.Formats;
 
 /** Brings the result of an output directory up to date with its log, after a {@code run} that ended before it wrote one. */
 public final class InterruptedRuns {
@@ -119,13 +120,21 @@ public final class InterruptedRuns {
 
     /** Returns the cluster of {@code run}, which wrote to {@code path}. The author of a received directory must not supply its addresses. */
     private static Path getClusterDirectory(UnfinishedRun run, Path path) {
-        return Optional.ofNullable(run.clusterDirectory())
+        Path clusterDirectory = Optional.ofNullable(run.clusterDirectory())
                 .map(Path::of)
                 .filter(directory ->
                         directory.isAbsolute() && Files.isDirectory(directory) && !isInside(directory, path))
                 .orElseThrow(() -> new InputException(path
                         + ": its last run has not finished, and the results are on a cluster whose directory is not on this machine;"
                         + " fetch them with 'ldfi export', or repeat the 'ldfi run' command"));
+        if (!KnownClusters.hasCluster(clusterDirectory)) {
+            throw new InputException(path
+                    + ": its last run has not finished, and it names a cluster that you have not used on this machine;"
+                    + " if that cluster is yours, run '" + Formats.getProgramName() + " status --cluster "
+                    + Formats.quotePath(clusterDirectory)
+                    + "' with a writable HOME or XDG_STATE_HOME, and repeat this command");
+        }
+        return clusterDirectory;
     }
 
     private static boolean isInside(Path directory, Path parent) {

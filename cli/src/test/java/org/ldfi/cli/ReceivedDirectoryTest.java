@@ -119,6 +119,23 @@ class ReceivedDirectoryTest {
                 .contains("fetch them with 'ldfi export'");
     }
 
+    /** The author of an archive can put a cluster directory beside the output directory. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clusterIsOpenedOnlyAfterTheUserHasNamedIt(boolean isDivided) throws IOException {
+        Path received = runCampaign("received", isDivided ? DIVIDED_MESH : UNDIVIDED_MESH);
+        Path cluster = Files.createDirectory(directory.resolve("cluster"));
+        Files.writeString(cluster.resolve("cluster.json"), "no JSON");
+        UnfinishedRun.ofCluster(cluster).write(received);
+
+        assertThat(runReadingCommands(received))
+                .noneMatch(result -> result.err().contains("cluster.json"))
+                .anyMatch(result -> result.err().contains("status --cluster " + cluster));
+
+        runLdfi("status", "--cluster", Files.createSymbolicLink(directory.resolve("link"), cluster));
+        assertThat(runLdfi("show", received).err()).contains("cluster.json");
+    }
+
     @Test
     void replayPrintsNoControlCharacterOfARequest() throws IOException {
         Path received = runCampaign("received", UNDIVIDED_MESH + "requests: [{tier: \"gold\\x9b2J\"}]\n");

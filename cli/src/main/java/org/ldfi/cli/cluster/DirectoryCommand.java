@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.ldfi.campaign.UnavailableException;
 import org.ldfi.cli.ExitCode;
+import org.ldfi.cli.KnownClusters;
 import org.ldfi.cli.Subcommand;
 import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.model.InputException;
@@ -25,6 +26,7 @@ abstract class DirectoryCommand extends Subcommand {
 
     @Override
     public final Integer call() throws IOException, InterruptedException {
+        KnownClusters.addCluster(root);
         try {
             return run(new ClusterDirectory(root));
         } catch (NoSuchFileException e) {
