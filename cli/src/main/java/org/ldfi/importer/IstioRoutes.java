@@ -107,6 +107,7 @@ final class IstioRoutes {
                 .toList();
         return virtualServices.selectRules(
                 call,
+                call.hosts(),
                 services,
                 resource -> resource.findNode("spec")
                         .filter(spec -> isForSidecars(spec) && spec.hasNode("http"))

@@ -31,7 +31,7 @@ final class IstioRules {
     record Selection(List<ConfigNode> resources, boolean isCertain) {}
 
     /** @param rank lower for a rule that takes precedence */
-    private record Candidate(ConfigNode resource, Match match, int rank) {}
+    private record Candidate(ConfigNode resource, String hostName, Match match, int rank) {}
 
     private record Rule(ConfigNode resource, String host) {}
 
@@ -57,8 +57,8 @@ final class IstioRules {
         return resources;
     }
 
-    /** Returns the rules among those that {@code filter} accepts, for a request of {@code call} to one of {@code services}. */
-    Selection selectRules(TracedCall call, List<String> services, Predicate<ConfigNode> filter) {
+    /** Returns the rules among those that {@code filter} accepts, for a request of {@code call} to one of {@code services} at {@code hosts}. */
+    Selection selectRules(TracedCall call, Set<String> hosts, List<String> services, Predicate<ConfigNode> filter) {
         List<Rule> exactRules = services.stream()
                 .map(rulesByService::get)
                 .filter(Objects::nonNull)
@@ -66,15 +66,16 @@ final class IstioRules {
                 .orElse(List.of());
         Map<Integer, List<Candidate>> candidatesByRank = Stream.concat(exactRules.stream(), wildcardRules.stream())
                 .filter(rule -> filter.test(rule.resource()))
-                .map(rule -> createCandidate(rule, call))
+                .map(rule -> createCandidate(rule, call, hosts))
                 .filter(candidate -> candidate.match() != Match.NO)
                 .collect(Collectors.groupingBy(Candidate::rank, TreeMap::new, Collectors.toList()));
         Set<ConfigNode> selected = new LinkedHashSet<>();
         for (List<Candidate> candidates : candidatesByRank.values()) {
             candidates.stream()
                     .filter(candidate -> candidates.stream()
-                            .noneMatch(other ->
-                                    other.match() == Match.YES && isOlder(other.resource(), candidate.resource())))
+                            .noneMatch(other -> other.match() == Match.YES
+                                    && other.hostName().equalsIgnoreCase(candidate.hostName())
+                                    && isOlder(other.resource(), candidate.resource())))
                     .forEach(candidate -> selected.add(candidate.resource()));
             if (candidates.stream().anyMatch(candidate -> candidate.match() == Match.YES)) {
                 return new Selection(List.copyOf(selected), true);
@@ -92,7 +93,7 @@ final class IstioRules {
     }
 
     /** A rule in the caller's namespace takes precedence, then one with a more specific host, and then one with a selector. */
-    private Candidate createCandidate(Rule rule, TracedCall call) {
+    private Candidate createCandidate(Rule rule, TracedCall call, Set<String> hosts) {
         ConfigNode resource = rule.resource();
         String namespace = Workload.getNamespace(resource);
         Match isLocal = namespace.isEmpty() ? Match.MAYBE : cluster.matchNamespace(call.caller(), namespace);
@@ -114,17 +115,17 @@ final class IstioRules {
                                 && cluster.matchNamespace(call.callee().service(), namespace) == Match.NO));
         Match match = Match.ofAll(
                 matchHost(rule.host(), namespace, call),
-                // The host of a DestinationRule is that of the route's destination.
-                resource.hasKind("VirtualService") && !rule.host().startsWith("*")
-                        ? cluster.matchCalledHost(call, rule.host())
-                        : Match.YES,
+                rule.host().startsWith("*") ? Match.YES : cluster.matchCalledHost(call, hosts, rule.host(), namespace),
                 cluster.matchLabels(call.caller(), selector),
                 isExported,
                 isElsewhere ? Match.MAYBE : Match.YES);
         int hostRank =
                 rule.host().startsWith("*") ? Math.max(1, 1000 - rule.host().length()) : 0;
         return new Candidate(
-                resource, match, (isLocal == Match.NO ? 10_000 : 0) + 2 * hostRank + (selector.isEmpty() ? 1 : 0));
+                resource,
+                MeshNames.formatHostName(rule.host()),
+                match,
+                (isLocal == Match.NO ? 10_000 : 0) + 2 * hostRank + (selector.isEmpty() ? 1 : 0));
     }
 
     /** A tool such as Kustomize may deploy a manifest to another namespace, so an exact host in another one may still match. */

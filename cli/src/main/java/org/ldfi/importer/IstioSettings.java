@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -66,10 +67,11 @@ final class IstioSettings implements CallPolicy.Source {
     void detectSidecars(Collection<TracedCall> calls, Map<String, Boolean> tracedSidecars) {
         calls.stream().collect(Collectors.groupingBy(TracedCall::caller)).forEach((caller, callerCalls) -> {
             boolean hasRule = callerCalls.stream()
-                    .anyMatch(call -> !routes.selectVirtualServices(call)
-                                    .resources()
-                                    .isEmpty()
-                            || !selectRules(call, rule -> true).resources().isEmpty());
+                    .anyMatch(call ->
+                            !routes.selectVirtualServices(call).resources().isEmpty()
+                                    || !selectRules(call, Set.of(), rule -> true)
+                                            .resources()
+                                            .isEmpty());
             Optional<Match> declared = cluster.findSidecar(caller);
             Match match = declared.orElse(Match.of(hasRule));
             if (!tracedSidecars.getOrDefault(
@@ -89,12 +91,17 @@ final class IstioSettings implements CallPolicy.Source {
         });
     }
 
-    private IstioRules.Selection selectRules(TracedCall call, Predicate<ConfigNode> filter) {
+    /** Returns the rules for a request to {@code hosts} or, without any, those for every host of the callee. */
+    private IstioRules.Selection selectRules(TracedCall call, Set<String> hosts, Predicate<ConfigNode> filter) {
         // A callee that only peer.service names has the rules of its host.
-        Stream<String> hosts =
-                call.hosts().stream().map(cluster::resolveHost).filter(name -> !services.containsKey(name));
+        Stream<String> names = Stream.concat(hosts.stream(), call.hosts().stream())
+                .map(cluster::resolveHost)
+                .filter(name -> !services.containsKey(name));
         return destinationRules.selectRules(
-                call, Stream.concat(Stream.of(call.callee().service()), hosts).toList(), filter);
+                call,
+                hosts,
+                Stream.concat(Stream.of(call.callee().service()), names).toList(),
+                filter);
     }
 
     private List<Forwarding> listForwardings(TracedCall call) {
@@ -122,7 +129,7 @@ final class IstioSettings implements CallPolicy.Source {
             // Only a host in Istio's registry has the default route.
             Stream.of(
                             virtualServices.resources().stream(),
-                            selectRules(call, rule -> true).resources().stream(),
+                            selectRules(call, Set.of(), rule -> true).resources().stream(),
                             cluster.listResources(service))
                     .flatMap(resources -> resources)
                     .findFirst()
@@ -136,12 +143,16 @@ final class IstioSettings implements CallPolicy.Source {
     }
 
     /** Returns the definitions that the subset may have. Istio merges those of all rules for a host. */
-    private List<ConfigNode> listSubsetNodes(TracedCall call, String subset) {
+    private List<ConfigNode> listSubsetNodes(TracedCall call, Destination destination) {
+        String subset = destination.subset();
         Function<ConfigNode, Stream<ConfigNode>> finder = rule -> rule.listItems("spec", "subsets").stream()
                 .filter(node -> node.getText("name").equals(subset));
         List<ConfigNode> rules = subset.isEmpty()
                 ? List.of()
-                : selectRules(call, rule -> finder.apply(rule).findAny().isPresent())
+                : selectRules(
+                                call,
+                                destination.listHosts(call),
+                                rule -> finder.apply(rule).findAny().isPresent())
                         .resources();
         usedRules.addAll(rules);
         return rules.stream().flatMap(finder).toList();
@@ -162,7 +173,7 @@ final class IstioSettings implements CallPolicy.Source {
     private Stream<Map<String, String>> listSelectors(TracedCall call, Destination destination) {
         Stream<Map<String, String>> subsets = destination.subset().isEmpty()
                 ? Stream.of(Map.of())
-                : listSubsetNodes(call, destination.subset()).stream().map(node -> node.readLabels("labels"));
+                : listSubsetNodes(call, destination).stream().map(node -> node.readLabels("labels"));
         return subsets.flatMap(
                 labels -> cluster.listSelectors(call.callee().service(), destination.listHosts(call), labels));
     }
@@ -172,8 +183,7 @@ final class IstioSettings implements CallPolicy.Source {
     public List<CallPolicy> listPolicies(TracedCall call) {
         List<CallPolicy> policies = new ArrayList<>();
         for (Forwarding forwarding : listForwardings(call)) {
-            List<ConfigNode> subsets =
-                    listSubsetNodes(call, forwarding.destination().subset());
+            List<ConfigNode> subsets = listSubsetNodes(call, forwarding.destination());
             boolean hasKnownReplicas = forwarding.destination().subset().isEmpty()
                     || (!subsets.isEmpty()
                             && subsets.stream()
@@ -184,15 +194,19 @@ final class IstioSettings implements CallPolicy.Source {
                         forwarding.origin().formatLocation()
                                 + ": no DestinationRule and workload give the replicas of this route's subset, so its retries do not fail over");
             }
-            for (IstioTrafficPolicy traffic : listTrafficPolicies(call, subsets)) {
+            Set<String> hosts = forwarding.destination().listHosts(call);
+            if (cluster.hasUnknownPods(call, hosts)) {
+                hasKnownReplicas = false;
+                omissions.add("no workload is in the namespace of " + String.join(" and ", new TreeSet<>(hosts))
+                        + ", so the retries of " + call.caller() + " do not fail over");
+            }
+            for (IstioTrafficPolicy traffic : listTrafficPolicies(call, forwarding.destination(), subsets)) {
                 for (CallPolicy policy : forwarding.hasRetries()
                         ? routes.readPolicies(forwarding.route(), forwarding.origin(), traffic.isHashed(), call)
                         : List.of(new CallPolicy(forwarding.origin()))) {
                     if (!hasKnownReplicas
                             || traffic.isPassthrough()
-                            || cluster.isHeadless(
-                                    call.callee().service(),
-                                    forwarding.destination().listHosts(call))) {
+                            || cluster.isHeadless(call.callee().service(), hosts)) {
                         policy.hasFailover = false;
                     }
                     traffic.addLimits(
@@ -217,9 +231,11 @@ final class IstioSettings implements CallPolicy.Source {
     }
 
     /** A rule without a {@code trafficPolicy} is merged with the others for its host, and hides those with a lower precedence. */
-    private List<IstioTrafficPolicy> listTrafficPolicies(TracedCall call, List<ConfigNode> subsets) {
-        IstioRules.Selection rules = selectRules(call, rule -> rule.hasNode("spec", "trafficPolicy"));
-        IstioRules.Selection allRules = selectRules(call, rule -> true);
+    private List<IstioTrafficPolicy> listTrafficPolicies(
+            TracedCall call, Destination destination, List<ConfigNode> subsets) {
+        IstioRules.Selection rules =
+                selectRules(call, destination.listHosts(call), rule -> rule.hasNode("spec", "trafficPolicy"));
+        IstioRules.Selection allRules = selectRules(call, destination.listHosts(call), rule -> true);
         usedRules.addAll(allRules.resources());
         usedRules.addAll(rules.resources());
         List<Optional<ConfigNode>> hostPolicies = new ArrayList<>(rules.resources().stream()

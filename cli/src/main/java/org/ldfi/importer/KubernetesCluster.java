@@ -157,8 +157,30 @@ final class KubernetesCluster {
 
     private List<ConfigNode> listNamedServices(Set<String> hosts) {
         return hosts.stream()
-                .flatMap(host -> serviceResourcesByName.getOrDefault(host.split("\\.", 2)[0], List.of()).stream())
+                .flatMap(host -> ServiceHost.parse(host).stream())
+                .flatMap(host -> serviceResourcesByName.getOrDefault(host.name(), List.of()).stream()
+                        .filter(resource -> host.mayBeInNamespace(Workload.getNamespace(resource))))
                 .toList();
+    }
+
+    /** Returns the namespace of the Service that {@code caller} reaches at {@code host}, if a manifest declares it. */
+    private Optional<String> findDeclaredNamespace(String caller, ServiceHost host) {
+        return serviceResourcesByName.getOrDefault(host.name(), List.of()).stream()
+                .map(Workload::getNamespace)
+                .filter(namespace -> host.namespace().isEmpty()
+                        ? matchNamespace(caller, namespace) == Match.YES
+                        : host.namespace().equals(namespace))
+                .findFirst();
+    }
+
+    /** Returns whether the manifests have the callee's pods only in other namespaces than a Service that {@code hosts} name. */
+    boolean hasUnknownPods(TracedCall call, Set<String> hosts) {
+        return hosts.stream()
+                .flatMap(host -> ServiceHost.parse(host)
+                        .filter(parsed -> !parsed.namespace().isEmpty())
+                        .stream())
+                .flatMap(host -> findDeclaredNamespace(call.caller(), host).stream())
+                .anyMatch(namespace -> matchNamespace(call.callee().service(), namespace) == Match.NO);
     }
 
     /** Returns the labels that the pods behind {@code hosts} may have to have, with {@code labels} among them. */
@@ -216,27 +238,40 @@ final class KubernetesCluster {
     }
 
     /**
-     * Returns whether {@code call} addresses {@code host}. A client may record the name of the traced service in place of a host, and a
-     * name that no Service has may be an alias.
+     * Returns whether a request of {@code call} to {@code calledHosts} addresses {@code host}, which a rule in {@code ruleNamespace} names.
+     * A client may record the name of the traced service in place of a host, and a name that no Service has may be an alias.
      */
-    Match matchCalledHost(TracedCall call, String host) {
-        if (call.hosts().isEmpty()) {
+    Match matchCalledHost(TracedCall call, Set<String> calledHosts, String host, String ruleNamespace) {
+        if (calledHosts.isEmpty()) {
             return Match.YES;
         }
-        return Match.ofCases(call.hosts().stream().map(calledHost -> {
+        return Match.ofCases(calledHosts.stream().map(calledHost -> {
             // Within a cluster, a name with two labels is that of a Service and its namespace.
             String firstLabel = MeshNames.formatName(calledHost.split("\\.", 2)[0]);
             String name = calledHost.matches("[^.]+\\.[^.]+") && !calledHost.equalsIgnoreCase(host)
                     ? firstLabel
                     : MeshNames.formatHostName(calledHost);
             if (name.equalsIgnoreCase(MeshNames.formatHostName(host))) {
-                return Match.YES;
+                return matchHostNamespace(call.caller(), calledHost, host, ruleNamespace);
             }
             if (servicesByHost.containsKey(name)) {
                 return Match.NO;
             }
             return name.equalsIgnoreCase(call.callee().service()) ? Match.YES : Match.MAYBE;
         }));
+    }
+
+    /** Compares two hosts with one name. The traces may be from a copy of the manifests in a namespace that they do not declare. */
+    private Match matchHostNamespace(String caller, String calledHost, String host, String ruleNamespace) {
+        String namespace = ServiceHost.parse(host)
+                .map(parsed -> parsed.namespace().isEmpty() ? ruleNamespace : parsed.namespace())
+                .orElse("");
+        return ServiceHost.parse(calledHost)
+                .filter(called -> !namespace.isEmpty())
+                .map(called -> findDeclaredNamespace(caller, called)
+                        .map(declared -> Match.of(declared.equals(namespace)))
+                        .orElse(called.mayBeInNamespace(namespace) ? Match.YES : Match.MAYBE))
+                .orElse(Match.YES);
     }
 
     /** Returns the Services and workloads of {@code service}. */

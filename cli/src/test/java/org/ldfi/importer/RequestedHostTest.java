@@ -106,6 +106,77 @@ class RequestedHostTest {
                   {domains: [bank-direct], routes: [{route: {cluster: bank}}]}]}}}]}]}]}}""").assertMesh(expectedParts);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            bank.prod.svc.cluster.local   | bank.prod.svc.cluster.local   | attempts: 5  # configured; failover: true
+            bank.prod                     | bank                          | attempts: 5  # configured; failover: true
+            bank                          | bank.prod.svc.cluster.local   | attempts: 5  # configured; failover: true
+            bank.legacy.svc.cluster.local | bank.prod.svc.cluster.local   | !attempts: 5; !failover: true
+            bank.legacy                   | bank                          | !attempts: 5; !failover: true
+            bank                          | bank.legacy.svc.cluster.local | !attempts: 5; !assumed from
+            bank.staging                  | bank.prod.svc.cluster.local   | !attempts: 5; assumed from
+            """)
+    void theNamespaceOfTheHostSelectsTheRoute(String host, String routeHost, String expectedParts) {
+        createSources(host, "bank")
+                .addConfig(
+                        "k8s.yaml",
+                        """
+                        {kind: Deployment, metadata: {name: shop, namespace: prod},
+                         spec: {template: {metadata: {labels: {sidecar.istio.io/inject: 'true'}}}}}""",
+                        BANK.replace("{name: bank}", "{name: bank, namespace: prod}"),
+                        SERVICE.formatted("bank, namespace: prod", "type: ClusterIP"),
+                        SERVICE.formatted("bank, namespace: legacy", "type: ClusterIP"),
+                        ROUTE.formatted(routeHost).replace("spec:", "metadata: {namespace: prod}, spec:"))
+                .assertMesh(expectedParts);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            bank        | bank        | failover: true; !assumed from
+            bank-sticky | bank-sticky | failover: false; !assumed from
+            bank        | bank-sticky | failover: false
+            bank-sticky | bank        | failover: true
+            """)
+    void theHostOfTheDestinationSelectsTheDestinationRule(String host, String destination, String expectedParts) {
+        String rule = """
+                {kind: DestinationRule, metadata: {creationTimestamp: '%s-01-01T00:00:00Z'},
+                 spec: {host: %s, trafficPolicy: {loadBalancer: %s}}}""";
+
+        createSources(host, "bank")
+                .addConfig(
+                        "k8s.yaml",
+                        BANK,
+                        SERVICE.formatted("bank", "type: ClusterIP"),
+                        SERVICE.formatted("bank-sticky", "type: ClusterIP"),
+                        "{kind: VirtualService, spec: {hosts: [%s], http: [{route: [{destination: {host: %s}}]}]}}"
+                                .formatted(host, destination),
+                        rule.formatted(2024, "bank", "{simple: LEAST_REQUEST}"),
+                        rule.formatted(2025, "bank-sticky", "{consistentHash: {httpHeaderName: x-user}}"))
+                .assertMesh(expectedParts);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "api.example.com, attempts: 5",
+        "api.test, attempts: 5",
+        "api.prod, !attempts: 5",
+        "api.prod.svc.cluster.local, !attempts: 5"
+    })
+    void onlyAHostInTheClusterHasTheServiceOfItsFirstLabel(String host, String expectedParts) {
+        TestSpan call = createClient(
+                2,
+                12,
+                "http.request.method=POST http.response.status_code=200 peer.service=payments url.full=http://" + host);
+
+        new ImportSources(directory)
+                .addTraces(createRequest(200, call))
+                .addConfig(
+                        "k8s.yaml",
+                        SERVICE.formatted("api, namespace: prod", "ports: [{name: https, port: 80}]"),
+                        ROUTE.formatted(host))
+                .assertMesh(expectedParts);
+    }
+
     private ImportSources createSources(String host, String peer) {
         TestSpan call = createCall("bank", "POST /pay", 2, 200)
                 .withTags("peer.service=" + peer + " url.full=http://" + host + "/pay");

@@ -1,0 +1,7 @@
+# A call got the route of a namesake in another namespace
+
+- **Found by:** an independent model tester of 0.7.0.
+- **Symptom:** A call to `bank.legacy` got the retries and the failover of `bank.prod`, so an error passed.
+- **Cause:** Hosts were compared without their namespaces.
+- **Fix:** `ServiceHost` keeps the namespace. A rule for another namespace does not apply if the manifests declare the called Service. Otherwise it may apply, since the traces can be from a copy of the manifests, and the call gets the less tolerant values. A declared Service without a workload in its namespace gets no failover.
+- **Test:** `RequestedHostTest.theNamespaceOfTheHostSelectsTheRoute`, which failed before the fix.
