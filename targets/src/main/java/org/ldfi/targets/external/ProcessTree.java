@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * <p>If this JVM ends without {@link #close}, the watchdog also finds the processes that have left the session: by an environment variable
  * that the tree inherits, and as children of those that it has found.
  *
+ * <p>Once the session is empty, the kernel may give its id to an unrelated one, all of whose members start after the exit of the process. So
+ * the watchdog records that time, as the start time of a subshell. From then on it signals the session only if a member is older, or has
+ * that environment variable.
+ *
  * <p>The watchdog starts first. This JVM may be killed before it has sent the pid, so on Linux the process also writes
  * its pid to that pipe, and does not run the command if the watchdog has already exited.
  */
@@ -35,28 +39,41 @@ public final class ProcessTree implements AutoCloseable {
             trap '' INT TERM HUP
             echo
             read -r pid || exit
-            is_closing= level= members=
+            is_closing= level= members= exit_time=
             list_pids() { grep -lsE "$1" /proc/[0-9]*/"$2" | cut -d / -f 3; }
-            read_start_time() { read -r stat <"/proc/$pid/stat" && set -- ${stat##*) } && start_time=${20}; }
-            start_time=
-            read_start_time
+            list_session() { list_pids "\\) . [0-9]+ [0-9]+ $pid [^)]*$" stat; }
+            read_start_time() { start_time=; read -r stat <"/proc/$1/stat" && set -- ${stat##*) } && start_time=${20}; }
+            read_start_time "$pid"
             own_start_time=$start_time
+            owns_session() {
+              read_start_time "$pid" && { [ "$start_time" = "$own_start_time" ]; return; }
+              [ "$exit_time" ] || return 0
+              for member in $(list_session); do
+                read_start_time "$member" && [ "$start_time" -le "$exit_time" ] && return
+                grep -qs "$0=" "/proc/$member/environ" && return
+              done
+              return 1
+            }
+            signal_group() {
+              kill -s 0 -- "-$pid" && { owns_session && kill -s "$1" -- "-$pid"; return; }
+              command -v setsid >/dev/null || [ "$exit_time" ] || kill -s "$1" "$pid"
+            }
             kill_tree() {
-              read_start_time
-              [ "$start_time" = "$own_start_time" ] || pid=reused
-              [ "$is_closing" ] || level=$(list_pids "\\) . [0-9]+ [0-9]+ $pid [^)]*$" stat; list_pids "$0=" environ)
+              [ "$is_closing" ] || level=$(owns_session && list_session; list_pids "$0=" environ)
               while [ "$level" ]; do
                 members="$members $level"
                 level=$(list_pids "\\) . ($(echo $level | tr ' ' '|')) [^)]*$" stat)
               done
-              kill -s KILL -- "-$pid" || command -v setsid >/dev/null || kill -s KILL "$pid"
+              signal_group KILL
               kill -s KILL $members
               exit
             }
             trap kill_tree USR1
             while read -r line; do
               case $line in
-                TERM) kill -s TERM -- "-$pid" || command -v setsid >/dev/null || kill -s TERM "$pid" ;;
+                EXIT) exit_time=$(read_start_time self; echo "${start_time:-0}") ;;
+                CHECK) owns_session && printf 1 || printf 0 ;;
+                TERM) signal_group TERM ;;
                 CLOSE) is_closing=1 ;;
               esac
             done
@@ -93,9 +110,10 @@ public final class ProcessTree implements AutoCloseable {
                 throw new IOException("the watchdog process exited at its start");
             }
             Process process = builder.command(command).start();
-            watchdog.getOutputStream().write((process.pid() + "\n").getBytes(StandardCharsets.US_ASCII));
-            watchdog.getOutputStream().flush();
-            return new ProcessTree(markerName, process, watchdog);
+            ProcessTree tree = new ProcessTree(markerName, process, watchdog);
+            tree.sendLine(Long.toString(process.pid()));
+            var unused = process.onExit().thenRun(tree::reportExit);
+            return tree;
         } catch (IOException e) {
             watchdog.destroyForcibly();
             throw e;
@@ -157,21 +175,12 @@ public final class ProcessTree implements AutoCloseable {
     /** Sends SIGTERM, then SIGKILL once all processes have exited or two seconds have passed. */
     @Override
     public synchronized void close() {
-        if (!process.isAlive()
-                && ProcessHandle.of(process.pid())
-                        .filter(other -> !other.equals(process.toHandle()))
-                        .isPresent()) {
-            // The kernel reuses a pid only after its group has ended, so a signal would reach an unrelated process.
-            watchdog.toHandle().destroyForcibly();
-            return;
-        }
-        List<ProcessHandle> members = ProcessTable.listSession(process);
+        List<ProcessHandle> members = ownsSession() ? ProcessTable.listSession(process) : List.of();
         Set<ProcessHandle> descendants = new LinkedHashSet<>(ProcessTable.listDescendants(process));
         descendants.addAll(members);
         boolean wasInterrupted = Thread.interrupted();
         try (var signals = watchdog.getOutputStream()) {
-            signals.write("TERM\n".getBytes(StandardCharsets.US_ASCII));
-            signals.flush();
+            sendLine("TERM");
             members.stream()
                     .filter(member -> ProcessTable.hasOtherGroup(member, process))
                     .forEach(ProcessHandle::destroy);
@@ -194,6 +203,33 @@ public final class ProcessTree implements AutoCloseable {
         if (wasInterrupted) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    /** Returns whether the session with the id of the process is still that of this tree. */
+    synchronized boolean ownsSession() {
+        if (process.isAlive()) {
+            return true;
+        }
+        try {
+            sendLine("CHECK");
+            return watchdog.getInputStream().read() == '1';
+        } catch (IOException e) {
+            // The watchdog has ended the tree.
+            return false;
+        }
+    }
+
+    private void reportExit() {
+        try {
+            sendLine("EXIT");
+        } catch (IOException e) {
+            // The watchdog has ended the tree.
+        }
+    }
+
+    private void sendLine(String line) throws IOException {
+        watchdog.getOutputStream().write((line + "\n").getBytes(StandardCharsets.US_ASCII));
+        watchdog.getOutputStream().flush();
     }
 
     /** A zombie counts as alive, but has no command line. */

@@ -53,7 +53,7 @@ public final class Watchdogs {
               rm -f -- "$2"
             ) &
             read -r line
-            kill -s KILL $!
+            kill -s KILL -- -$$ || { [ -e "$0" ] && kill -s KILL $!; }
             wait
             """;
 

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ProcessTreeTest {
@@ -22,23 +23,20 @@ class ProcessTreeTest {
     @TempDir
     Path directory;
 
-    /** Runs its argument as a process tree until it is killed. */
+    /** Runs its argument as a process tree until it is killed, or until the file {@code close} exists. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
         try (ProcessTree tree = ProcessTree.start(new ProcessBuilder("sh", "-c", arguments[0]).inheritIO())) {
             tree.getProcess().waitFor();
-            Thread.sleep(Long.MAX_VALUE);
+            await().forever().until(() -> !tree.ownsSession());
+            Files.writeString(Path.of("ended"), "");
+            await().forever().until(() -> Files.exists(Path.of("close")));
         }
     }
 
     /** In a pid namespace of its own, the script can choose the next pid. */
     @Test
     void aSessionThatReusesThePidSurvivesTheKillOfTheJvm() throws Exception {
-        String unshare = "unshare --map-root-user --pid --kill-child --mount-proc ";
-        assumeTrue(new ProcessBuilder("sh", "-c", unshare + "sh -c 'echo 9 >/proc/sys/kernel/ns_last_pid'")
-                        .start()
-                        .waitFor()
-                == 0);
-        Files.writeString(directory.resolve("reuse.sh"), """
+        assertUnrelatedSessionSurvives("""
                 "$@" 'setsid --fork sh -c "echo \\$\\$ >daemon; exec sleep 600"; sleep 1; echo $$ >leader' & jvm=$!
                 until [ -s daemon ] && [ -s leader ] && [ ! -e "/proc/$(cat leader)" ]; do sleep 0.1; done
                 leader=$(cat leader)
@@ -49,6 +47,41 @@ class ProcessTreeTest {
                 kill -s TERM $leader
                 wait $leader
                 """);
+    }
+
+    /** The unrelated session is that of a daemon, whose leader has exited. */
+    @ParameterizedTest
+    @ValueSource(strings = {"kill -s KILL $jvm", "touch close"})
+    void aSessionWithoutALeaderThatReusesThePidGetsNoSignal(String endCommand) throws Exception {
+        assertUnrelatedSessionSurvives("""
+                "$@" 'echo $$ >leader' & jvm=$!
+                until [ -e ended ]; do sleep 0.1; done
+                # Start times have a resolution of 10 ms.
+                sleep 0.1
+                leader=$(cat leader)
+                mkfifo input
+                until [ -e started ]; do
+                  echo $((leader - 1)) >/proc/sys/kernel/ns_last_pid
+                  setsid sh -c '[ $$ = $0 ] && { (read -r line <input; echo "$line" >output) & touch started; }' $leader
+                done
+                exec 3>input
+                %s
+                wait $jvm
+                while grep -qs 'LDFI_PROCESS_TRE[E]' /proc/[0-9]*/cmdline; do sleep 0.1; done
+                (echo 143 >&3) || exit 1
+                until [ -s output ]; do sleep 0.1; done
+                exit $(cat output)
+                """.formatted(endCommand));
+    }
+
+    /** {@code scriptText} gets the command of {@link #main}, and must exit with 143. */
+    private void assertUnrelatedSessionSurvives(String scriptText) throws Exception {
+        String unshare = "unshare --map-root-user --pid --kill-child --mount-proc ";
+        assumeTrue(new ProcessBuilder("sh", "-c", unshare + "sh -c 'echo 9 >/proc/sys/kernel/ns_last_pid'")
+                        .start()
+                        .waitFor()
+                == 0);
+        Files.writeString(directory.resolve("reuse.sh"), scriptText);
 
         Process script = new ProcessBuilder(
                         "sh",
@@ -72,7 +105,12 @@ class ProcessTreeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"sh server.sh &, true", "timeout 600 sh server.sh; true, false"})
+    @CsvSource({
+        "sh server.sh &, true",
+        "env -i sh server.sh &, true",
+        "(sleep 0.5; sh server.sh &) &, true",
+        "timeout 600 sh server.sh; true, false"
+    })
     void everyProcessOfTheSessionGetsSigterm(String command, boolean exitsAtOnce) throws Exception {
         Files.writeString(
                 directory.resolve("server.sh"), "trap ': >terminated; exit' TERM; sleep 600 & echo ready; wait");
