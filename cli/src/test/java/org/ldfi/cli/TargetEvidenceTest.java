@@ -142,6 +142,24 @@ class TargetEvidenceTest {
         assertThat(joinLines(result.assertExitCode(exitCode))).contains(expectedText);
     }
 
+    /** The faulted run either gets a new process and fails, or contradicts its repeat. */
+    @Test
+    void slowPassThatRestsOnAnEarlierExperimentGivesNoPassingVerdict() throws IOException {
+        CommandResult result = runCampaign("""
+                receipts = set()
+                for message in map(json.loads, sys.stdin):
+                    root = run_request(message["faults"])
+                    if len(root.children) == 1:
+                        receipts.add("book")
+                    else:
+                        time.sleep(1.1)
+                    write_run(message, root if receipts else root.set_result("no receipt", 0))
+                """, "--workers", "1");
+
+        assertThat(result.exitCode()).isIn(ExitCode.FINDINGS, ExitCode.INCOMPLETE);
+        assertThat(joinLines(result)).contains("no receipt");
+    }
+
     @Test
     void lostAttemptOfAFaultLeavesNoVerdict() throws IOException {
         CommandResult result = runCampaign("""

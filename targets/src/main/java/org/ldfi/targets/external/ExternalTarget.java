@@ -93,11 +93,17 @@ public final class ExternalTarget implements Target {
     @Override
     public Evidence run(Experiment experiment) throws TargetException {
         long startMs = retainedState.getTimeMs();
+        if (retainedState.needsNewProcess()) {
+            stopProcess();
+        }
         Evidence evidence = runOnce(experiment);
         long endMs = retainedState.getTimeMs();
+        if (lastId == firstId) {
+            retainedState.recordFirstAnswer(endMs - startMs);
+            return evidence;
+        }
         if (!Boolean.TRUE.equals(evidence.passed())
                 || evidence.nondeterminism() != null
-                || lastId == firstId
                 || !retainedState.claimRepeat(experiment.faults(), endMs - startMs)) {
             return evidence;
         }
@@ -106,7 +112,7 @@ public final class ExternalTarget implements Target {
             lastId = 0;
             return RetainedStateCheck.compareRuns(experiment, evidence, runOnce(experiment));
         } finally {
-            retainedState.recordRepeat(retainedState.getTimeMs() - endMs);
+            retainedState.recordRepeat(endMs - startMs, retainedState.getTimeMs() - endMs);
         }
     }
 

@@ -96,6 +96,7 @@ public final class ProcessTree implements AutoCloseable {
         this.watchdog = watchdog;
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored")
     public static ProcessTree start(ProcessBuilder builder) throws IOException {
         String markerName = "LDFI_PROCESS_TREE_" + UUID.randomUUID().toString().replace('-', '_');
         builder.environment().put(markerName, "1");
@@ -112,7 +113,7 @@ public final class ProcessTree implements AutoCloseable {
             Process process = builder.command(command).start();
             ProcessTree tree = new ProcessTree(markerName, process, watchdog);
             tree.sendLine(Long.toString(process.pid()));
-            var unused = process.onExit().thenRun(tree::reportExit);
+            process.onExit().thenRun(tree::reportExit);
             return tree;
         } catch (IOException e) {
             watchdog.destroyForcibly();
@@ -175,7 +176,7 @@ public final class ProcessTree implements AutoCloseable {
     /** Sends SIGTERM, then SIGKILL once all processes have exited or two seconds have passed. */
     @Override
     public synchronized void close() {
-        List<ProcessHandle> members = ownsSession() ? ProcessTable.listSession(process) : List.of();
+        List<ProcessHandle> members = hasOwnSession() ? ProcessTable.listSession(process) : List.of();
         Set<ProcessHandle> descendants = new LinkedHashSet<>(ProcessTable.listDescendants(process));
         descendants.addAll(members);
         boolean wasInterrupted = Thread.interrupted();
@@ -206,7 +207,7 @@ public final class ProcessTree implements AutoCloseable {
     }
 
     /** Returns whether the session with the id of the process is still that of this tree. */
-    synchronized boolean ownsSession() {
+    synchronized boolean hasOwnSession() {
         if (process.isAlive()) {
             return true;
         }

@@ -13,12 +13,19 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 
 /**
- * Chooses the passes that a new process repeats: all within an initial budget of time, and then the first with each fault. A pass may rest on state that an earlier
- * experiment has left in its process, such as a filled cache. Thread-safe.
+ * Chooses the experiments that get a new process, because a pass may rest on state that an earlier experiment has left, such as a filled cache. Thread-safe.
+ *
+ * <p>Quick passes are repeated: all within an initial budget of time, and then the first with each fault. An experiment is slow if it takes over a second, and
+ * longer than the start of a process. A slow pass is always repeated. That doubles its round, so the next experiments run in new processes at once.
  */
 final class RetainedStateCheck {
-    /** The repeat of a slower experiment would delay its whole round. */
-    private static final long MAX_EXPERIMENT_MS = 1000;
+    private static final long MAX_QUICK_EXPERIMENT_MS = 1000;
+
+    /** The first answer of a process includes its start. Until a repeat has measured one, it is assumed to take less than this. */
+    private static final long MAX_ASSUMED_START_MS = 30_000;
+
+    /** No process is reused for this many times the duration of a slow experiment. Only a used process shows whether they are still slow. */
+    private static final long ISOLATION_FACTOR = 10;
 
     /** The repeats may take this long in all, plus the age of this check divided by {@link #AGE_DIVISOR}. */
     private static final long INITIAL_BUDGET_MS = 2000;
@@ -29,6 +36,9 @@ final class RetainedStateCheck {
     private final long startMs;
     private final Set<Fault> checkedFaults = new HashSet<>();
     private long spentMs;
+    private long processStartMs;
+    private long isolationEndMs = Long.MIN_VALUE;
+    private boolean hasAnswer;
     private boolean isInCampaign;
 
     RetainedStateCheck(LongSupplier clockMs) {
@@ -45,16 +55,43 @@ final class RetainedStateCheck {
         return clockMs.getAsLong();
     }
 
+    /** Returns whether the next experiment must run in a new process. */
+    synchronized boolean needsNewProcess() {
+        return isInCampaign && getTimeMs() < isolationEndMs;
+    }
+
+    /** Records that a process has answered its first experiment {@code elapsedMs} after its start. */
+    synchronized void recordFirstAnswer(long elapsedMs) {
+        if (!hasAnswer && elapsedMs > MAX_ASSUMED_START_MS) {
+            isolationEndMs = getTimeMs() + ISOLATION_FACTOR * elapsedMs;
+        } else if (!isSlow(elapsedMs - processStartMs)) {
+            isolationEndMs = Long.MIN_VALUE;
+        }
+        hasAnswer = true;
+    }
+
     /** Returns whether a new process must repeat the pass of {@code faults}, which took {@code elapsedMs} in a used one. */
     synchronized boolean claimRepeat(FaultSet faults, long elapsedMs) {
-        return isInCampaign
-                && elapsedMs <= MAX_EXPERIMENT_MS
-                && spentMs < INITIAL_BUDGET_MS + (getTimeMs() - startMs) / AGE_DIVISOR
+        return isInCampaign && (isSlow(elapsedMs) || claimBudget(faults));
+    }
+
+    private boolean claimBudget(FaultSet faults) {
+        return spentMs < INITIAL_BUDGET_MS + (getTimeMs() - startMs) / AGE_DIVISOR
                 && (checkedFaults.addAll(faults.faults()) || (faults.size() > 0 && spentMs < INITIAL_BUDGET_MS));
     }
 
-    synchronized void recordRepeat(long elapsedMs) {
-        spentMs += elapsedMs;
+    /** Records that an experiment took {@code elapsedMs} in a used process, and {@code repeatMs} with the start of a new one. */
+    synchronized void recordRepeat(long elapsedMs, long repeatMs) {
+        processStartMs = Math.max(0, repeatMs - elapsedMs);
+        if (isSlow(Math.min(elapsedMs, repeatMs))) {
+            isolationEndMs = getTimeMs() + ISOLATION_FACTOR * Math.min(elapsedMs, repeatMs);
+        } else {
+            spentMs += repeatMs;
+        }
+    }
+
+    private boolean isSlow(long experimentMs) {
+        return experimentMs > Math.max(MAX_QUICK_EXPERIMENT_MS, processStartMs);
     }
 
     /** Returns {@code repeated}, marked as nondeterministic if it differs from {@code first}. Another version is a change of the build instead. */

@@ -27,7 +27,7 @@ class ProcessTreeTest {
     public static void main(String[] arguments) throws IOException, InterruptedException {
         try (ProcessTree tree = ProcessTree.start(new ProcessBuilder("sh", "-c", arguments[0]).inheritIO())) {
             tree.getProcess().waitFor();
-            await().forever().until(() -> !tree.ownsSession());
+            await().forever().until(() -> !tree.hasOwnSession());
             Files.writeString(Path.of("ended"), "");
             await().forever().until(() -> Files.exists(Path.of("close")));
         }

@@ -26,11 +26,10 @@ class RetainedStateCheckTest {
 
     @Test
     void afterThatOnlyTheFirstQuickPassWithAFaultIsRepeated() {
-        check.recordRepeat(2000);
+        check.recordRepeat(1, 2000);
         nowMs = 20_000;
 
         assertThat(claimRepeat(1)).isFalse();
-        assertThat(claimRepeat(36_000, "crash:a.0")).isFalse();
         assertThat(claimRepeat(1, "crash:a.0")).isTrue();
         assertThat(claimRepeat(1, "crash:a.0", "crash:b.0")).isTrue();
         assertThat(claimRepeat(1, "crash:b.0")).isFalse();
@@ -38,11 +37,62 @@ class RetainedStateCheckTest {
 
     @Test
     void spentBudgetGrowsAgainWithTheCampaignsTime() {
-        check.recordRepeat(3000);
+        check.recordRepeat(1, 3000);
         assertThat(claimRepeat(1, "crash:a.0")).isFalse();
 
         nowMs = 20_000;
         assertThat(claimRepeat(1, "crash:a.0")).isTrue();
+    }
+
+    @Test
+    void slowPassIsRepeatedBeyondTheBudgetUnlessAStartTakesLonger() {
+        check.recordRepeat(1, 3000);
+
+        assertThat(claimRepeat(36_000)).isTrue();
+        assertThat(claimRepeat(36_000, "crash:a.0")).isTrue();
+        assertThat(claimRepeat(1100, "crash:a.0")).isFalse();
+    }
+
+    @Test
+    void noProcessIsReusedForTenTimesTheDurationOfASlowExperiment() {
+        check.recordFirstAnswer(5100);
+        assertThat(check.needsNewProcess()).isFalse();
+
+        check.recordRepeat(5000, 5100);
+        nowMs = 49_999;
+        check.recordFirstAnswer(5100);
+        assertThat(check.needsNewProcess()).isTrue();
+
+        nowMs = 50_000;
+        assertThat(check.needsNewProcess()).isFalse();
+    }
+
+    @Test
+    void quickExperimentAfterASlowStartLetsProcessesBeReused() {
+        check.recordRepeat(5000, 7000);
+        assertThat(check.needsNewProcess()).isTrue();
+
+        check.recordFirstAnswer(2010);
+        assertThat(check.needsNewProcess()).isFalse();
+    }
+
+    @Test
+    void pauseOfAUsedProcessLetsProcessesBeReused() {
+        check.recordRepeat(5000, 50);
+
+        assertThat(check.needsNewProcess()).isFalse();
+    }
+
+    @Test
+    void verySlowFirstAnswerAvoidsRepeatsOnlyOnce() {
+        check.recordFirstAnswer(36_000);
+        nowMs = 359_999;
+        check.recordFirstAnswer(36_000);
+        assertThat(check.needsNewProcess()).isTrue();
+
+        nowMs = 360_000;
+        check.recordFirstAnswer(36_000);
+        assertThat(check.needsNewProcess()).isFalse();
     }
 
     private boolean claimRepeat(long elapsedMs, String... faultIds) {
