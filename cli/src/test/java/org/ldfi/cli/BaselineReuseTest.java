@@ -85,6 +85,85 @@ class BaselineReuseTest {
     @CsvSource({"retrys, 3, no run increments", "retries, 0, PASS", "requests, 0, 4 of 4 digests"})
     void warmStartHasTheCoverageGapOfAMisspeltCounter(String assertedCounter, int exitCode, String expectedText)
             throws IOException {
+        String formerCounter = assertedCounter.replace("retrys", "retries");
+        runCounterCampaign("first", formerCounter, List.of()).assertExitCode(ExitCode.OK);
+
+        CommandResult second =
+                runCounterCampaign("second", assertedCounter, List.of("--baseline", directory.resolve("first")));
+
+        assertThat(second.assertExitCode(exitCode).out()).contains(expectedText);
+    }
+
+    /** The baseline asserts nothing. The new check concerns only the second request. */
+    @ParameterizedTest
+    @CsvSource({"retrys, 3, no run increments", "retries, 0, PASS"})
+    void warmStartHasTheCoverageGapOfANewAssertionOfALaterRequest(
+            String assertedCounter, int exitCode, String expectedText) throws IOException {
+        runCounterCampaign("first", "none", List.of()).assertExitCode(ExitCode.OK);
+
+        CommandResult second =
+                runCounterCampaign("second", assertedCounter, List.of("--baseline", directory.resolve("first")));
+
+        assertThat(second.assertExitCode(exitCode).out()).contains(expectedText);
+    }
+
+    /** Only a member's request asserts the counter, and only a third attempt inside the unchanged discount service increments it. */
+    @ParameterizedTest
+    @CsvSource({"retrys, 3, no run increments", "retries, 0, PASS"})
+    void changedClientHasTheCoverageGapOfItsNewAssertion(String assertedCounter, int exitCode, String expectedText)
+            throws IOException {
+        Path script = Files.writeString(directory.resolve("target.py"), """
+                import json, sys, types
+                import ldfi_target
+                from checkout import Checkout
+                asserted_counters = sys.argv[1:]
+
+                class Shop(Checkout):
+                    def run_attempt(self, attempt, handle):
+                        def handle_discount(handler):
+                            faults = [fault.replace(attempt.name + "/", "") for fault in self.experiment.faults]
+                            service = Checkout(types.SimpleNamespace(faults=faults), True)
+                            call = service.call_with_retries(handler, 0, "rates.get", handler.start_ms, self.handle_lookup)
+                            handler.set_result("ok", call.end_ms)
+
+                        super().run_attempt(attempt, handle_discount if attempt.name.startswith("discount") else handle)
+
+                def write_answer(answer):
+                    names = [span["name"] for span in answer["spans"]]
+                    answer["asserted_counters"] = asserted_counters * ("discount.get" in names)
+                    answer["incremented_counters"] = ["retries"] * ("rates.get@3" in names)
+                    print(json.dumps(answer), flush=True)
+
+                ldfi_target.write_answer = write_answer
+                ldfi_target.serve_experiments(
+                    lambda experiment: Shop(experiment, True).run_request(),
+                    promises=["attributes_traced", "endpoint_behavior"],
+                    digests={"client": str(asserted_counters), "services": dict.fromkeys(["stock", "discount", "rates", "payment"], "1")},
+                )
+                """);
+        String command = "PYTHONPATH='"
+                + Examples.findFile("targets/checkout.py").getParent() + "' python3 -B '" + script + "' ";
+        String requests = "--requests="
+                + Files.writeString(
+                        directory.resolve("requests.jsonl"), "{\"tier\": \"basic\"}\n{\"tier\": \"gold\"}\n");
+        runCampaign("first", List.of("--target-command", command, requests, "--pack=off"))
+                .assertExitCode(ExitCode.OK);
+
+        CommandResult second = runCampaign(
+                "second",
+                List.of(
+                        "--target-command",
+                        command + assertedCounter,
+                        requests,
+                        "--pack=off",
+                        "--baseline",
+                        directory.resolve("first")));
+
+        assertThat(second.assertExitCode(exitCode).out()).contains(expectedText);
+    }
+
+    private CommandResult runCounterCampaign(String name, String assertedCounter, List<Object> options)
+            throws IOException {
         Path script = Files.writeString(
                 directory.resolve("target.py"), """
                 import json, sys
@@ -96,7 +175,7 @@ class BaselineReuseTest {
                 def write_answer(answer):
                     has_retry = any(span["name"] == "payment.charge@2" for span in answer["spans"])
                     counters = ["requests"] * (asserted_counter == "requests") + ["retries"] * has_retry
-                    asserted_counters = [asserted_counter] if requests[-1]["kind"] == "buy" else []
+                    asserted_counters = [asserted_counter] if requests[-1]["kind"] == "buy" and asserted_counter != "none" else []
                     print(json.dumps({**answer, "asserted_counters": asserted_counters, "incremented_counters": counters}), flush=True)
 
                 ldfi_target.write_answer = write_answer
@@ -105,21 +184,10 @@ class BaselineReuseTest {
                 + Examples.findFile("targets/checkout.py").getParent() + "' python3 -B '" + script + "' idempotent ";
         Path requests =
                 Files.writeString(directory.resolve("requests.jsonl"), "{\"kind\": \"browse\"}\n{\"kind\": \"buy\"}\n");
-        String formerCounter = assertedCounter.replace("retrys", "retries");
-        runCampaign("first", List.of("--target-command", command + formerCounter, "--requests", requests))
-                .assertExitCode(ExitCode.OK);
-
-        CommandResult second = runCampaign(
-                "second",
-                List.of(
-                        "--target-command",
-                        command + assertedCounter,
-                        "--requests",
-                        requests,
-                        "--baseline",
-                        directory.resolve("first")));
-
-        assertThat(second.assertExitCode(exitCode).out()).contains(expectedText);
+        List<Object> arguments =
+                new ArrayList<>(List.of("--target-command", command + assertedCounter, "--requests", requests));
+        arguments.addAll(options);
+        return runCampaign(name, arguments);
     }
 
     @Test

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.ldfi.lineage.graph.proto.ReusableLineage;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
@@ -30,23 +31,30 @@ final class FirstRuns {
     /** Before the first delta a result holds its whole trace, so the first round has only the guesses whose results have none. */
     void requestFirstRound(RoundRuns runs) {
         ByteString warmLineage = options.warmLineage();
-        // A reused lineage has its attribute tests.
-        int requestCount =
-                options.packing() == SearchOptions.Packing.OFF || warmLineage != null ? 1 : FIRST_ROUND_REQUESTS;
+        ReusableLineage baseline =
+                warmLineage == null ? null : SolverCodec.parseMessage(ReusableLineage.parser(), warmLineage);
         for (long seed : options.seeds()) {
             store.getPartition().getMembers().stream()
-                    .limit(Math.min(requestCount, options.workerCount()))
+                    .limit(countFirstRequests(baseline))
                     .map(requests -> new Experiment(seed, options.requests().get(requests.getInt(0)), FaultSet.EMPTY))
                     .forEach(experiment -> runs.requestRun(new Run(experiment, Purpose.CANDIDATE, 0)));
         }
         runs.setFreeCount(Math.min(options.workerCount(), planner.getFirstWaveSize()) - runs.getCount());
-        if (warmLineage != null) {
+        if (baseline != null) {
             // These are needed whatever the digests are, and their results hold no trace.
-            offerGuesses(
-                    runs,
-                    selectGuesses(SolverCodec.parseMessage(ReusableLineage.parser(), warmLineage)
-                            .getIncompleteGuessIndexesList()));
+            offerGuesses(runs, selectGuesses(baseline.getIncompleteGuessIndexesList()));
         }
+    }
+
+    private int countFirstRequests(@Nullable ReusableLineage baseline) {
+        if (baseline != null) {
+            // A reused lineage has its attribute tests. Without them each request runs anyway, and may prevent the
+            // reuse.
+            return baseline.getAttributesTraced() ? 1 : FIRST_ROUND_REQUESTS;
+        }
+        return options.packing() == SearchOptions.Packing.OFF
+                ? 1
+                : Math.min(FIRST_ROUND_REQUESTS, options.workerCount());
     }
 
     /** Runs the warm start's experiments whose lineage has not been reused. Returns whether they take the place of a planned round. */

@@ -19,6 +19,7 @@ import org.ldfi.lineage.graph.proto.ReusableLineage;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
 import org.ldfi.model.Outcome;
+import org.ldfi.model.Promises;
 import org.ldfi.model.Request;
 import org.ldfi.solver.SearchOptions;
 import org.ldfi.solver.SearchVersion;
@@ -153,11 +154,18 @@ final class LineageStore {
         return serviceDigests.size();
     }
 
-    /** The keys of the baseline's facts have their meaning only under the same promises. */
+    /**
+     * The keys of the baseline's facts have their meaning only under the same promises. A command's changed client may have a misspelt
+     * assertion, which shows only beside the counters that real runs of the unchanged services increment.
+     */
     private void reuseBaseline(ByteString bytes) {
         ReusableLineage baseline = SolverCodec.parseMessage(ReusableLineage.parser(), bytes);
         LineageReuse divided = LineageReuse.divideFacts(baseline, serviceDigests);
+        boolean hasSameClient = Objects.equals(
+                serviceDigests.get(Promises.CLIENT),
+                baseline.getServiceDigestsMap().get(Promises.CLIENT));
         if (divided.validFacts().getAlternativesCount() > 0
+                && (isMesh || hasSameClient)
                 && baseline.getRulePromisesList().equals(getRulePromises())
                 && baseline.getAttributesTraced() == partition.isAttributesTraced()) {
             reuse = divided;
