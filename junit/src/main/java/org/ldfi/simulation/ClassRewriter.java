@@ -91,7 +91,7 @@ final class ClassRewriter {
 
     /** Selects the hooks of a class. */
     enum Scope {
-        /** Clocks, static fields and assertions. */
+        /** Clocks, static fields, assertions and crashes. */
         PROJECT,
         /** Clocks, and the assertions of a class that names one. */
         LIBRARY,
@@ -133,6 +133,7 @@ final class ClassRewriter {
     }
 
     private boolean rewriteMethod() {
+        hasChanged = scope == Scope.PROJECT && CrashRewriter.rewriteMethod(method);
         for (AbstractInsnNode instruction : method.instructions.toArray()) {
             if (instruction.getOpcode() == Opcodes.ATHROW && hasAssertions) {
                 insertBefore(
@@ -332,7 +333,7 @@ final class ClassRewriter {
     private void rewriteReturn(MethodInsnNode call) {
         String name = call.owner + "." + call.name;
         if (STAGE_METHOD.matcher(name + call.desc).matches()) {
-            insertAfter(call, callHook(StateHooks.class, "checkCrash", "()V"));
+            insertAfter(call, callHook(CrashHooks.class, "checkCrash", "()V"));
         } else if (ENUM_LOOKUP_METHOD.matcher(name).matches()
                 // The method values of an enum clones its array.
                 || (method.name.equals("values") && name.equals("[L" + className + ";.clone"))) {
@@ -407,7 +408,7 @@ final class ClassRewriter {
         return type.getSort() >= Type.ARRAY;
     }
 
-    private static MethodInsnNode callHook(Class<?> owner, String name, String descriptor) {
+    static MethodInsnNode callHook(Class<?> owner, String name, String descriptor) {
         return new MethodInsnNode(Opcodes.INVOKESTATIC, Type.getInternalName(owner), name, descriptor, false);
     }
 
@@ -421,7 +422,7 @@ final class ClassRewriter {
         hasChanged = true;
     }
 
-    private static InsnList createList(AbstractInsnNode... code) {
+    static InsnList createList(AbstractInsnNode... code) {
         InsnList list = new InsnList();
         List.of(code).forEach(list::add);
         return list;

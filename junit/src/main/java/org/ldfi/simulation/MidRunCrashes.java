@@ -1,5 +1,7 @@
 package org.ldfi.simulation;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.OptionalLong;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
@@ -12,6 +14,10 @@ final class MidRunCrashes {
 
     private final FaultSet faults;
     private final Timeline timeline;
+    /** The latest comes first. */
+    private final Deque<HeldResource> heldResources = new ArrayDeque<>();
+
+    private record HeldResource(CallContext holder, Object resource, Runnable release) {}
 
     /** Unwinds a handler whose instance is down. It is an error, so that the retries and fallbacks under test do not catch it. */
     static final class CrashError extends Error {
@@ -45,6 +51,32 @@ final class MidRunCrashes {
                         .mapToLong(event -> event.moment().timeMs() - 1)
                         .findFirst()
                 : OptionalLong.empty();
+    }
+
+    /** Makes a crash of {@code holder} run {@code release}, until {@link #removeResource}. */
+    void addResource(CallContext holder, Object resource, Runnable release) {
+        if (isPossible) {
+            heldResources.push(new HeldResource(holder, resource, release));
+        }
+    }
+
+    /** Cancels the latest {@link #addResource} of {@code resource}. */
+    void removeResource(Object resource) {
+        heldResources.stream()
+                .filter(held -> held.resource().equals(resource))
+                .findFirst()
+                .ifPresent(heldResources::remove);
+    }
+
+    /** Ends the invocation {@code holder}. If it has crashed, that releases its resources. */
+    void releaseResources(CallContext holder) {
+        // Handlers run depth first, so those that it has called have ended.
+        while (!heldResources.isEmpty() && heldResources.element().holder().equals(holder)) {
+            HeldResource held = heldResources.pop();
+            if (holder.hasCrashed()) {
+                held.release().run();
+            }
+        }
     }
 
     private static String formatKey(String instance) {

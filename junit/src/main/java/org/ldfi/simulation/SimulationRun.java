@@ -256,6 +256,7 @@ final class SimulationRun {
             recordError(e);
             throw e;
         } finally {
+            crashes.releaseResources(context);
             CURRENT_CONTEXT.set(outerContext);
             context.failedAssertions.stream()
                     .filter(assertion -> !exceptions.contains(assertion))

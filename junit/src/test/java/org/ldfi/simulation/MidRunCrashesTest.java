@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.StampedLock;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,7 +92,6 @@ class MidRunCrashesTest {
     }
 
     @Test
-    @ExpectedFailure
     void finallyBlockDoesNotRunAfterACrash() {
         assertThat(listEventsUnderCrash((context, events) -> {
                     try {
@@ -100,7 +103,106 @@ class MidRunCrashesTest {
                 .isEmpty();
     }
 
-    private static List<String> listEventsUnderCrash(BiConsumer<CallContext, List<String>> handler) {
+    @Test
+    void neitherCatchBlockNorCloseRunsAfterACrash() {
+        assertThat(listEventsUnderCrash((context, events) -> {
+                    try (AutoCloseable unused = () -> events.add("closed")) {
+                        context.incrementCounter("orders");
+                    } catch (Throwable e) {
+                        events.add("rolled back");
+                    }
+                }))
+                .isEmpty();
+    }
+
+    @Test
+    @SuppressWarnings("EmptyCatch")
+    void emptyCatchBlockDoesNotResumeACrashedHandler() {
+        assertThat(listEventsUnderCrash((context, events) -> {
+                    synchronized (events) {
+                        try {
+                            context.incrementCounter("orders");
+                        } catch (Throwable e) {
+                            // The increment is optional.
+                        }
+                    }
+                    events.add("saved");
+                }))
+                .isEmpty();
+    }
+
+    @Test
+    void finallyBlockOfACallerRunsAfterTheCrashOfItsCallee() {
+        List<String> events = new ArrayList<>();
+        new SimulationTarget(simulation -> simulation
+                        .addService("shop", 1, context -> context.call("shop", 1))
+                        .setClient(context -> {
+                            try {
+                                return context.call("shop", 100);
+                            } finally {
+                                events.add("unlocked");
+                            }
+                        }))
+                .replayExperiment(
+                        new Experiment(1, Request.EMPTY, FaultSet.parse(List.of("crash-before:shop@1#call-shop-1"))));
+
+        assertThat(events).containsExactly("unlocked");
+    }
+
+    @Test
+    void crashReleasesWhatItsThreadHolds() {
+        ReentrantLock lock = new ReentrantLock();
+        ReentrantReadWriteLock readWriteLock = new ReentrantReadWriteLock();
+        StampedLock stampedLock = new StampedLock();
+        ThreadLocal<String> tenant = ThreadLocal.withInitial(() -> "caller");
+        lock.lock();
+
+        List<String> crashEvents = listEventsUnderCrash((context, events) -> {
+            lock.lock();
+            lock.unlock();
+            assertThat(lock.tryLock(1, TimeUnit.SECONDS)).isTrue();
+            readWriteLock.readLock().lock();
+            tenant.set("shop");
+            long stamp = stampedLock.tryWriteLock();
+            try {
+                synchronized (events) {
+                    try {
+                        context.incrementCounter("orders");
+                    } finally {
+                        events.add("unlocked");
+                        tenant.remove();
+                        readWriteLock.readLock().unlock();
+                        lock.unlock();
+                    }
+                }
+            } finally {
+                stampedLock.unlockWrite(stamp);
+            }
+        });
+
+        assertThat(crashEvents).isEmpty();
+        assertThat(Thread.holdsLock(crashEvents)).isFalse();
+        assertThat(lock.getHoldCount()).as("the hold of the test itself").isOne();
+        assertThat(readWriteLock.getReadLockCount()).isZero();
+        assertThat(stampedLock.isWriteLocked()).isFalse();
+        assertThat(tenant.get()).isEqualTo("caller");
+    }
+
+    /** The JDK closes the inner stream in an exception handler of its own. */
+    @Test
+    @ExpectedFailure
+    void blockOfALibraryCallsNoListenerAfterACrash() {
+        assertThat(listEventsUnderCrash((context, events) -> Stream.of("orders")
+                        .flatMap(name -> Stream.of(name).onClose(() -> events.add("closed")))
+                        .forEach(context::incrementCounter)))
+                .isEmpty();
+    }
+
+    private interface EventHandler {
+        void accept(CallContext context, List<String> events) throws Exception;
+    }
+
+    private static List<String> listEventsUnderCrash(EventHandler handler) {
         List<String> events = new ArrayList<>();
         new SimulationTarget(simulation -> simulation
                         .addService("shop", 1, context -> {
