@@ -52,4 +52,11 @@ Two further ways were considered, and the second was built.
 An embedded log is never changed: `report` reads a copy, and a resume of a target command moves the log to `earlier-1`. But the result that `report` writes lacks the finding, with a notice, and so does a cluster
 after `--allow-lossy-upgrade`. The test of those stays an expected failure.
 
+**Fixed: a confirmation after the snapshot.** If the snapshot has an exit's first result, its experiment is known. Each later task with three failed attempts now counts as
+[a repeat that may belong to it](bugs/upgrade-lists-non-minimal-exit.md), so that finding stays (`UpgradedFindingsTest.anExitInASnapshotIsKeptIfItsConfirmationIsInALogOfFormat6`).
+
+**Why the rest has no fix in the new release.** What remains is an exit whose first attempt is in no snapshot. Its fault set then occurs nowhere in the stored bytes: the attempts hold a task id, and no other entry of a
+running campaign holds an experiment without a result. The set is a function of the log and of the old search's code, or else is known once the target has run again. `ldfi report` and a cancellation may run no target, so they would need
+the search of each earlier release. The refusal uses exactly that, from the operator's installation. Refusing in the 10 s of a clean stop too was built, and [kept a rolling upgrade down](bugs/clean-stop-refuses-upgrade.md).
+
 One more case is open by reading. If an experiment first ran two versions ago, and the version in between changed its reason and confirmed it, its repeats match no counted run.

@@ -93,10 +93,15 @@ public final class FailedAttempts {
 
     /** Returns whether the target has failed on some task often enough for a missing-evidence result. */
     boolean hasRepeatedTargetFailure() {
-        return failuresByTaskId
+        return countRepeatedTargetFailures() > 0;
+    }
+
+    int countRepeatedTargetFailures() {
+        return (int) failuresByTaskId
                 .keySet()
                 .longStream()
-                .anyMatch(id -> id >= 0 && isExhausted(id, FailureKind.FAILURE_KIND_TARGET, 1));
+                .filter(id -> id >= 0 && isExhausted(id, FailureKind.FAILURE_KIND_TARGET, 1))
+                .count();
     }
 
     void removeTask(long taskId) {

@@ -146,7 +146,7 @@ record ForeignReplay(
     }
 
     private ReconstructedResult deriveResult() {
-        return new ReconstructedResult(search, data, record.getInheritedExperimentCount(), getSummary());
+        return new ReconstructedResult(search, data, record, failedAttempts.countRepeatedTargetFailures());
     }
 
     private CampaignSummary.Builder getSummary() {

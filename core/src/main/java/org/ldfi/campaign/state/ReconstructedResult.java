@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.ldfi.campaign.proto.CampaignRecordOrBuilder;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummaryOrBuilder;
 import org.ldfi.campaign.proto.StopReason;
@@ -66,8 +67,14 @@ final class ReconstructedResult {
         }
     }
 
-    /** The history of {@code data} holds the results after the first {@code inheritedCount} experiments of {@code search}. */
-    ReconstructedResult(Search search, CampaignData data, int inheritedCount, CampaignSummaryOrBuilder summary) {
+    /**
+     * The history of {@code data} holds the results after the experiments of {@code search} that {@code record} counts as inherited.
+     *
+     * @param unnamedCount the tasks that may have a result without an answer, which is not in that history
+     */
+    ReconstructedResult(Search search, CampaignData data, CampaignRecordOrBuilder record, int unnamedCount) {
+        int inheritedCount = record.getInheritedExperimentCount();
+        CampaignSummaryOrBuilder summary = record.getStatusOrBuilder().getSummaryOrBuilder();
         this.search = search;
         this.modelCauses = new ModelCauses(search.getOptions().requests());
         if (!data.hasStructuredEvidence()) {
@@ -96,7 +103,19 @@ final class ReconstructedResult {
                 .map(CountedExperiment::judgement)
                 .filter(judgement -> judgement.cause() != null)
                 .forEach(judgement -> repeatCounts.merge(Signature.of(judgement), -1, Integer::sum));
-        findings = selectFindings(repeatCounts, data.countUnansweredRuns());
+        Map<Long, Long> unansweredCountsByKey = data.countUnansweredRuns();
+        findings = selectFindings(
+                repeatCounts,
+                unansweredCountsByKey.containsKey(0L)
+                        ? createExitPredicate(
+                                new UnnamedRepeats(
+                                        search.streamExperiments(0).toList(),
+                                        inheritedCount,
+                                        data.streamJudgements(),
+                                        unnamedCount),
+                                record.getCompleteSizeIndexesCount() - 1)
+                        : run -> unansweredCountsByKey.getOrDefault(FailureWitnesses.computeKey(run.experiment()), 0L)
+                                > 1);
         isComplete = hasRunEverySet
                 && findings.size()
                         == failures.stream()
@@ -106,11 +125,32 @@ final class ReconstructedResult {
     }
 
     /**
-     * A repeat confirms the smallest run with its signature. All runs without an answer have one signature, so the history names their
-     * experiments. Before format 7 it did not, and any repeat may have confirmed any of them; each has failed in three fresh targets.
-     * No run without a digest is a finding if a subset of its faults has failed.
+     * Returns whether a search that was complete up to {@code completeSize} may have confirmed an exit. It has done so for each
+     * minimal one of that size. A set is known to be minimal only if no subset has exited, and no smaller set can be predicted to fail.
      */
-    private List<Finding> selectFindings(Map<Signature, Integer> repeatCounts, Map<Long, Long> unansweredCountsByKey) {
+    private Predicate<CountedExperiment> createExitPredicate(UnnamedRepeats repeats, int completeSize) {
+        int maxSize = failures.stream()
+                .filter(run -> !ExitCauses.isUnanswered(run.judgement()))
+                .mapToInt(run -> run.experiment().faults().size())
+                .reduce(completeSize, Math::min);
+        FailingSetDiagram failedSets = createDiagram(failures);
+        Map<String, List<CountedExperiment>> confirmedRunsById = failures.stream()
+                .filter(run -> ExitCauses.isUnanswered(run.judgement())
+                        && run.experiment().faults().size() <= maxSize
+                        && failedSets.findSubsets(run.experiment().faults()).stream()
+                                .allMatch(set ->
+                                        set.faults().equals(run.experiment().faults())))
+                .collect(Collectors.groupingBy(run -> getFindingCause(run).computeId()));
+        confirmedRunsById.values().forEach(repeats::assignRepeat);
+        return run -> confirmedRunsById.containsKey(getFindingCause(run).computeId()) || repeats.mayHaveRepeat(run);
+    }
+
+    /**
+     * A repeat confirms the smallest run with its signature. All runs without an answer have one signature, so {@code isExitRepeated}
+     * decides for them. No run without a digest is a finding if a subset of its faults has failed.
+     */
+    private List<Finding> selectFindings(
+            Map<Signature, Integer> repeatCounts, Predicate<CountedExperiment> isExitRepeated) {
         Set<CountedExperiment> minimalRuns = Set.copyOf(hasRunEverySet ? failures : selectMinimalRuns(failures));
         Map<String, List<CountedExperiment>> runsById = failures.stream()
                 .collect(Collectors.groupingBy(run -> getFindingCause(run).computeId()));
@@ -119,13 +159,11 @@ final class ReconstructedResult {
             String id = getFindingCause(run).computeId();
             Signature signature = Signature.of(run.judgement());
             boolean isUnanswered = ExitCauses.isUnanswered(run.judgement());
-            boolean isRepeated = (isUnanswered && !unansweredCountsByKey.containsKey(0L))
-                    ? unansweredCountsByKey.getOrDefault(FailureWitnesses.computeKey(run.experiment()), 0L) > 1
-                    : repeatCounts.getOrDefault(signature, 0) > 0;
+            boolean isRepeated = isUnanswered ? isExitRepeated.test(run) : repeatCounts.getOrDefault(signature, 0) > 0;
             if (runsById.containsKey(id)
                     && isRepeated
                     && (run.judgement().evidenceDigest() != 0 || minimalRuns.contains(run))) {
-                repeatCounts.merge(signature, isUnanswered ? 0 : -1, Integer::sum);
+                repeatCounts.merge(signature, -1, Integer::sum);
                 selected.add(createFinding(run, Objects.requireNonNull(runsById.remove(id))));
             }
         }

@@ -33,6 +33,7 @@ import org.ldfi.campaign.proto.TaskReport;
 import org.ldfi.campaign.scheduler.CoordinatorOptions;
 import org.ldfi.campaign.state.CampaignStateMachine;
 import org.ldfi.campaign.state.LossyUpgrades;
+import org.ldfi.lineage.ExitCauses;
 import org.ldfi.mesh.emulator.PlainEmulator;
 import org.ldfi.model.CampaignContext;
 import org.ldfi.model.CoverageGap;
@@ -152,6 +153,81 @@ class UpgradedFindingsTest {
                         .isSubsetOf(finalIds);
             }
         }
+    }
+
+    /** The exit of the complete size needs the only repeat, so the larger one cannot have been confirmed. */
+    @Test
+    void anExitThatNoRepeatIsLeftForIsNotListedFromASnapshotOfFormat6() throws IOException {
+        CampaignDefinition.Builder definition =
+                cluster.defineDeployedCampaign("example", Meshes.createFanOut(3), 2, SearchOptions.Mode.WHOLE_RUN);
+        cluster.checker.comparesWithOracle = false;
+        cluster.getTarget("example").behaviour = (run, evidence) -> {
+            List<String> faultIds = run.experiment().faults().getIds();
+            boolean isPair = faultIds.containsAll(List.of("crash:leaf1.0", "crash:leaf2.0"));
+            if (isPair && getStatus(cluster.checker.getState()).getSummary().getCompleteUpTo() < 1) {
+                throw TargetException.ofInfrastructure("not ready");
+            }
+            return isPair || faultIds.contains("crash:leaf0.0") ? Breakage.NO_ANSWER.answer(evidence) : evidence;
+        };
+        cluster.awaitEnd(cluster.submit(definition.setExperimentDelayMs(100)), TIMEOUT_MS);
+        assertThat(CampaignClient.decodeFindings(getStatus(cluster.checker.getState())))
+                .filteredOn(finding -> ExitCauses.isExit(finding.cause()))
+                .hasSize(2);
+
+        assertEverySnapshotOfFormat6GivesThePublishedFindings();
+    }
+
+    /** The snapshot does not show which of two exits its only repeat belongs to. */
+    @Test
+    @ExpectedFailure
+    void anUnconfirmedExitIsNeverListedFromASnapshotOfFormat6() throws IOException {
+        runCampaignWithSlowAndQuickExit();
+
+        assertEverySnapshotOfFormat6GivesThePublishedFindings();
+    }
+
+    private void assertEverySnapshotOfFormat6GivesThePublishedFindings() throws IOException {
+        CampaignStateMachine original = new CampaignStateMachine(ArchiveStore.IN_MEMORY);
+
+        for (int index = 0; index < cluster.consensus.committed.size(); index++) {
+            applyCommittedEntry(original, index, UpgradedFindingsTest::clearRunsOfFailures);
+            if (!original.getRunningCampaigns().isEmpty()) {
+                CampaignStateMachine upgraded = restoreAsOtherVersion(original);
+                applyCommand(upgraded, SearchVersion.CURRENT, 0, Command.newBuilder());
+                assertThat(listFindingIds(upgraded))
+                        .as("upgrade after entry " + index)
+                        .containsExactlyInAnyOrderElementsOf(listFindingIds(original));
+            }
+        }
+    }
+
+    @Test
+    void anExitInASnapshotIsKeptIfItsConfirmationIsInALogOfFormat6() throws IOException {
+        runCampaignWithExit();
+        CampaignStateMachine original = new CampaignStateMachine(ArchiveStore.IN_MEMORY);
+        int index = 0;
+        while (original.getRunningCampaigns().isEmpty()
+                || original.getCampaign(1)
+                        .getSearch()
+                        .streamExperiments(0)
+                        .noneMatch(run -> ExitCauses.isUnanswered(run.judgement()))) {
+            applyCommittedEntry(original, index++, UpgradedFindingsTest::clearRunsOfFailures);
+        }
+        CampaignStateMachine upgraded = restoreAsOtherVersion(original);
+
+        for (;
+                CampaignClient.decodeFindings(getStatus(original)).stream()
+                        .noneMatch(finding -> ExitCauses.isExit(finding.cause()));
+                index++) {
+            applyCommittedEntry(original, index, UpgradedFindingsTest::clearRunsOfFailures);
+            applyCommittedEntry(
+                    upgraded,
+                    index,
+                    entry -> entry.setSearchVersion(SearchVersion.CURRENT - 1).setFormatVersion(6));
+        }
+        applyCommand(upgraded, SearchVersion.CURRENT, 0, Command.newBuilder());
+
+        assertThat(listFindingIds(upgraded)).containsAll(listFindingIds(original));
     }
 
     private static LogEntry.Builder clearRunsOfFailures(LogEntry.Builder entry) {
