@@ -25,5 +25,4 @@ That is exact under the promise that loss of evidence is behaviour. It costs a t
 | A provisional cause for each set that fails two exports | `FindingTable` corrects one set and class in each round, and one export can be enough. |
 | Trace no callee of a failed export | It is exact, but merges the findings of all defects behind one export and changes their ids. |
 
-**Still open after an upgrade.** Observations that 0.6.0 stored have no list of exports, so a campaign that it started can derive a set before any new run reports that list
-(`known-issues/search/upgrade-keeps-wrong-export-cause`). A new evidence version would fix it, but every running campaign would then lose its lineage in the upgrade. That was not tried.
+An upgraded campaign [needed a new evidence version](upgrade-keeps-wrong-export-cause.md) too.

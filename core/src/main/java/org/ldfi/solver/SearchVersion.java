@@ -16,8 +16,8 @@ import java.util.Objects;
  * keep their meaning. {@code EvidenceVersionTest} fails if a change needs a new one.
  */
 public final class SearchVersion {
-    /** The first 16 bits of the search version of release 0.5.0. A new value must differ from those of all releases. */
-    private static final long EVIDENCE_VERSION = 0x8f01;
+    /** A new value must differ from those of all releases: 0xa365, 0x9f0d, 0x6e86, 0xdd57, 0x8f01 (0.5.0 and 0.6.0) and this one. */
+    private static final long EVIDENCE_VERSION = 0x8f02;
 
     private static final int DIGEST_BIT_COUNT = 48;
 

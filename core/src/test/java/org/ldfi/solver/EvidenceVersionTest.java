@@ -51,6 +51,12 @@ class EvidenceVersionTest {
                 .isEqualTo("78461438c868f2d1");
     }
 
+    /** Its observations lack the spans that an export carries, and its passes were not checked for a second answer. */
+    @Test
+    void theEvidenceOfRelease060IsNotReused() {
+        assertThat(SearchVersion.hasCurrentEvidence(0x8f01_b1ef_7c5d_89b8L)).isFalse();
+    }
+
     /** Each fault is one that the run with the earlier faults reaches. The worker has no lineage, so it reports whole traces. */
     private static List<TaskResult.Ran> runRandomExperiments(Mesh mesh) throws TargetException {
         List<FaultKind> kinds = mesh.getOfferedKinds().kinds();
