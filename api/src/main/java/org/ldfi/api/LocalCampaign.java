@@ -192,10 +192,12 @@ public final class LocalCampaign {
                         + (gap.getRemedy().isEmpty() ? "" : "; " + gap.getRemedy())));
         status.getCoverage().getLimitsList().forEach(limit -> notices.add("not covered: " + limit.getMessage()));
         notices.addAll(status.getNoticesList());
-        FailingSetDiagram sets = client.exportFailingSets(summary.getCampaignId());
+        List<Finding> findings = CampaignClient.decodeFindings(status);
+        FailingSetDiagram sets =
+                Finding.addRepresentatives(findings, client.exportFailingSets(summary.getCampaignId()));
         return new LocalResult(
                 verdict,
-                Finding.countSets(CampaignClient.decodeFindings(status), sets),
+                Finding.countSets(findings, sets),
                 sets,
                 summary.getExperimentCount(),
                 notices.stream().distinct().toList());

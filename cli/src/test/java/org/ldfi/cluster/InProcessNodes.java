@@ -34,7 +34,7 @@ public final class InProcessNodes implements AutoCloseable {
             if (name.startsWith("worker")) {
                 new WorkerNode(directory, name, dataDirectory, 1, null, null).run(stop);
             } else {
-                new CoordinatorNode(directory, name, dataDirectory, null).run(stop);
+                new CoordinatorNode(directory, name, dataDirectory, null, () -> {}).run(stop);
             }
             return null;
         })));

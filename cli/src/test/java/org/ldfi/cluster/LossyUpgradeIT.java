@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +24,8 @@ import org.ldfi.cluster.proto.VoterSet;
 import org.ldfi.cluster.store.CommitMark;
 import org.ldfi.cluster.store.LogStore;
 import org.ldfi.cluster.store.TrialUpgrade;
+import org.ldfi.files.SyncedFiles;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Starts the killed coordinators of earlier releases, whose last results only a snapshot would hold. */
@@ -69,15 +72,65 @@ class LossyUpgradeIT {
             cluster.startNode("coordinator", "coordinator-0");
             cluster.awaitLeader();
 
-            runLdfi("cancel", 1, "--cluster", cluster.getRoot()).assertExitCode(ExitCode.OK);
+            assertCancellationKeepsFindings(cluster, fixture);
+        }
+    }
 
-            String status = runLdfi("status", 1, "--cluster", cluster.getRoot(), "--json")
-                    .out();
-            assertThat(JsonMapper.shared().readTree(status).get("findings"))
-                    .containsExactlyInAnyOrderElementsOf(JsonMapper.shared()
-                            .readTree(Files.readString(fixture.getPath("status-1.json")))
-                            .get("findings"))
-                    .anyMatch(finding -> finding.get("kind").asString().equals("missing-evidence"));
+    /** The log of the stopped coordinator continues that of the killed one, and its snapshot has the finding. */
+    @Test
+    void onlyTheLogThatTheClusterContinuesFromIsRefused() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"));
+                FileSystem fixture = FileSystems.newFileSystem(
+                        Path.of("cli/src/test/resources/org/ldfi/cluster/coordinator-unanswered-v6.zip"))) {
+            StoredCoordinatorIT.installFixture(cluster, fixture, "killed", 3);
+            for (String name : List.of("coordinator-1", "coordinator-2")) {
+                TestCluster.copyTree(
+                        fixture.getPath("killed"), cluster.getDirectory().getDataDirectory(name));
+                cluster.startNode("coordinator", name);
+            }
+            runLdfi("coordinator", "--dir", cluster.getRoot(), "--name", "coordinator-0")
+                    .assertRefused("campaigns [1]");
+
+            cluster.killNodes("coordinator-2");
+            Path laterDirectory = cluster.getDirectory().getDataDirectory("coordinator-2");
+            SyncedFiles.deleteTree(laterDirectory);
+            TestCluster.copyTree(fixture.getPath("stopped"), laterDirectory);
+            try {
+                cluster.runClusterCommand("up").assertExitCode(ExitCode.OK);
+
+                assertCancellationKeepsFindings(cluster, fixture);
+            } finally {
+                cluster.runClusterCommand("down");
+            }
+        }
+    }
+
+    private void assertCancellationKeepsFindings(TestCluster cluster, FileSystem fixture) throws IOException {
+        runLdfi("cancel", 1, "--cluster", cluster.getRoot()).assertExitCode(ExitCode.OK);
+
+        String status =
+                runLdfi("status", 1, "--cluster", cluster.getRoot(), "--json").out();
+        JsonNode findings = JsonMapper.shared().readTree(status).get("findings");
+        assertThat(findings)
+                .containsExactlyInAnyOrderElementsOf(JsonMapper.shared()
+                        .readTree(Files.readString(fixture.getPath("status-1.json")))
+                        .get("findings"))
+                .anyMatch(finding -> finding.get("kind").asString().equals("missing-evidence"));
+
+        Path output = directory.resolve("output");
+        runLdfi("export", 1, "--cluster", cluster.getRoot(), "--output", output);
+        for (JsonNode finding : findings) {
+            assertThat(runLdfi(
+                                    "fault-sets",
+                                    output,
+                                    "--finding",
+                                    finding.get("id").asString())
+                            .out()
+                            .lines())
+                    .containsExactly(finding.get("faults")
+                            .valueStream()
+                            .map(JsonNode::asString)
+                            .collect(Collectors.joining(" ")));
         }
     }
 
@@ -135,7 +188,10 @@ class LossyUpgradeIT {
                 CommitMark mark = store.openCommitMark()) {
             mark.advanceMark(1, 3);
         }
-        assertThat(TrialUpgrade.findAffectedCampaigns(dataDirectory)).isEmpty();
+        assertThat(TrialUpgrade.findAffectedCampaigns(dataDirectory, false)).isEmpty();
+        assertThat(TrialUpgrade.findAffectedCampaigns(dataDirectory, true))
+                .as("the log of a follower")
+                .containsExactly(1L);
     }
 
     private TestCluster installKilledCoordinator(int formatVersion) throws IOException {

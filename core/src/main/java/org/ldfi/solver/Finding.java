@@ -1,5 +1,6 @@
 package org.ldfi.solver;
 
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,7 +12,9 @@ import java.util.stream.Collectors;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Judgement;
+import org.ldfi.solver.diagram.DiagramBuilder;
 import org.ldfi.solver.diagram.FailingSetDiagram;
+import org.ldfi.solver.diagram.SetLabel;
 
 /**
  * The minimal failing sets of one cause, with a representative that failed twice.
@@ -54,6 +57,30 @@ public record Finding(
         return findingsById.values().stream()
                 .sorted(Comparator.comparing(finding -> finding.experiment().faults()))
                 .toList();
+    }
+
+    /** Returns {@code sets} with the representative of each of {@code findings}, which an inherited or withdrawn one lacks there. */
+    public static FailingSetDiagram addRepresentatives(List<Finding> findings, FailingSetDiagram sets) {
+        List<Finding> unlistedFindings =
+                findings.stream().filter(finding -> !finding.isListedIn(sets)).toList();
+        if (unlistedFindings.isEmpty()) {
+            return sets;
+        }
+        DiagramBuilder builder = new DiagramBuilder();
+        builder.addDiagram(sets);
+        for (Finding finding : unlistedFindings) {
+            BitSet requests = new BitSet();
+            requests.set(finding.requestIndex);
+            builder.addSet(
+                    new SetLabel(finding.experiment.seed(), requests, finding.id, false), finding.experiment.faults());
+        }
+        return builder.build();
+    }
+
+    private boolean isListedIn(FailingSetDiagram sets) {
+        return sets.findSubsets(experiment.faults()).stream()
+                .anyMatch(set -> set.faults().equals(experiment.faults())
+                        && set.matchesRequest(experiment.seed(), requestIndex));
     }
 
     /** Returns {@code findings} with the numbers of their sets in {@code sets}. A restored or withdrawn finding may lack some there. */

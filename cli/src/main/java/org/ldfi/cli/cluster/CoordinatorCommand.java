@@ -10,6 +10,7 @@ import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.launch.JvmSizing;
 import org.ldfi.cluster.node.CoordinatorNode;
 import org.ldfi.cluster.node.HeapFailureHandler;
+import org.ldfi.cluster.raft.Member;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,8 +40,13 @@ public final class CoordinatorCommand extends NodeCommand {
     @Override
     void runNode(ClusterDirectory directory, String nodeName, Path nodeDirectory, CountDownLatch stop)
             throws IOException, InterruptedException {
-        upgrade.checkLog(directory, nodeName, nodeDirectory);
+        Member.UpgradeCheck check = () -> upgrade.checkLog(directory, nodeName, nodeDirectory);
+        // Only the rejoin shows whether a later log of a peer replaces this one.
+        boolean hasPeers = directory.readConfig().coordinators().size() > 1;
+        if (!hasPeers) {
+            check.checkLog();
+        }
         HeapFailureHandler.installHandler();
-        new CoordinatorNode(directory, nodeName, nodeDirectory, bindHost).run(stop);
+        new CoordinatorNode(directory, nodeName, nodeDirectory, bindHost, hasPeers ? check : () -> {}).run(stop);
     }
 }

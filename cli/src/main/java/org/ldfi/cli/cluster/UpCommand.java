@@ -5,11 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
-import org.ldfi.cluster.config.CoordinatorAddress;
 import org.ldfi.cluster.config.MarkerFile;
 import org.ldfi.cluster.launch.LocalClusters;
 import org.ldfi.cluster.launch.Shutdown;
-import org.ldfi.cluster.node.DataDirectoryRecord;
 import org.ldfi.model.InputException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,10 +31,7 @@ final class UpCommand extends DirectoryCommand {
         if (!directory.hasConfig()) {
             return createCluster(directory);
         }
-        for (CoordinatorAddress node : directory.readConfig().listNodes()) {
-            upgrade.checkLog(
-                    directory, node.name(), new DataDirectoryRecord(directory, node.name()).findDataDirectory());
-        }
+        upgrade.checkLatestLog(directory);
         launch.addCoordinatorArguments(upgrade.listArguments());
         return restartCluster(directory);
     }

@@ -36,7 +36,8 @@ public record CoordinatorNode(
         ClusterDirectory directory,
         String name,
         Path dataDirectory,
-        @Nullable String bindHost) {
+        @Nullable String bindHost,
+        Member.UpgradeCheck upgradeCheck) {
     static final int FAILURE_EXIT_CODE = 4;
 
     /** Serves until {@code stop} is counted down. */
@@ -61,7 +62,7 @@ public record CoordinatorNode(
                         new MetricsServer(new InetSocketAddress(host, address.metricsPort()), credentials)) {
             new DataDirectoryRecord(directory, name).recordStart(dataDirectory);
             checkRaftPort(new InetSocketAddress(host, address.raftPort()));
-            Member member = new Member(config, address, host, credentials, store, peers);
+            Member member = new Member(config, address, host, credentials, store, peers, upgradeCheck);
             TrafficMetrics traffic = new TrafficMetrics(metrics.getRegistry());
             Lifecycle lifecycle = new Lifecycle(directory, member, traffic::recordLogBytes);
             Server server = startServer(member, lifecycle, metrics.getRegistry(), traffic);

@@ -1,5 +1,6 @@
 package org.ldfi.cluster.raft;
 
+import java.io.IOException;
 import org.ldfi.cluster.client.CoordinatorChannels;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.CoordinatorAddress;
@@ -11,6 +12,7 @@ import org.ldfi.cluster.tls.Credentials;
  * What a coordinator keeps for the life of its process.
  *
  * @param peers channels to the other coordinators and standbys
+ * @param upgradeCheck runs before each start of Ratis, when the log on the disk is the one that the cluster continues from
  */
 public record Member(
         ClusterConfig config,
@@ -18,7 +20,14 @@ public record Member(
         String bindHost,
         Credentials credentials,
         LogStore store,
-        CoordinatorChannels peers) {
+        CoordinatorChannels peers,
+        UpgradeCheck upgradeCheck) {
+    /** Throws an {@link org.ldfi.model.InputException} if this release must not open the log on the disk. */
+    @FunctionalInterface
+    public interface UpgradeCheck {
+        void checkLog() throws IOException;
+    }
+
     public String getName() {
         return address.name();
     }

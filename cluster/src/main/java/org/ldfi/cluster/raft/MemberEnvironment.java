@@ -73,6 +73,7 @@ record MemberEnvironment(Member member) implements RejoinEnvironment {
 
     @Override
     public void prepareStart(Epoch epoch, Voters voters, long term) throws IOException {
+        member.upgradeCheck().checkLog();
         member.store().prepareStart(epoch, voters.set(), term, voters.getRaftId(member.getName()));
     }
 }

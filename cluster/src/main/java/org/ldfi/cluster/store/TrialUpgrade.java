@@ -30,8 +30,17 @@ public final class TrialUpgrade {
 
     private TrialUpgrade() {}
 
+    /** Returns the last entry of the log, or {@link LogPositions#EMPTY} if that is missing or damaged. */
+    public static LogPosition readLastEntry(Path dataDirectory) throws IOException {
+        try {
+            return new LogScanner(LogStore.locateRaftFiles(dataDirectory), EarlyVerification.NONE).getLastEntry();
+        } catch (NoSuchFileException | DamagedLogException e) {
+            return LogPositions.EMPTY;
+        }
+    }
+
     /** Returns the ids of the campaigns that would lose results if this release opened the log. */
-    public static List<Long> findAffectedCampaigns(Path dataDirectory) throws IOException {
+    public static List<Long> findAffectedCampaigns(Path dataDirectory, boolean hasPeers) throws IOException {
         RaftFiles files;
         LogScanner scanner;
         AtomicBoolean isLastEntryOld = new AtomicBoolean();
@@ -63,6 +72,10 @@ public final class TrialUpgrade {
                 long commitIndex = LogStore.readCommitIndex(dataDirectory);
                 applyEntries(scanner, state, commitIndex < 0 ? Long.MAX_VALUE : commitIndex);
                 if (!LossyUpgrades.mayHaveStoppedCleanly(state, snapshotTimeMs)) {
+                    if (hasPeers) {
+                        // The leader may have acknowledged entries that a follower does not know to be committed.
+                        applyEntries(scanner, state, Long.MAX_VALUE);
+                    }
                     campaignIds.addAll(LossyUpgrades.findCampaignsWithUnnamedResults(state));
                 }
             });
@@ -73,7 +86,7 @@ public final class TrialUpgrade {
     private static void applyEntries(LogScanner scanner, CampaignStateMachine state, long lastIndex)
             throws IOException {
         readEntries(scanner, (stored, entry) -> {
-            if (stored.getIndex() <= lastIndex) {
+            if (stored.getIndex() > state.getAppliedIndex() && stored.getIndex() <= lastIndex) {
                 state.applyEntry(stored.getIndex(), stored.getTerm(), entry);
             }
         });
