@@ -88,9 +88,11 @@ final class ClusterConnection implements AutoCloseable {
         return findCampaign(submissionKey).isPresent();
     }
 
-    boolean hasFinishedCampaign(String submissionKey) {
+    /** Returns whether a campaign with this key has ended before its search was complete. */
+    boolean hasStoppedCampaign(String submissionKey) {
         return findCampaign(submissionKey)
-                .filter(summary -> summary.getStopReason() == StopReason.STOP_REASON_COMPLETE)
+                .filter(summary -> summary.getStopReason() != StopReason.STOP_REASON_COMPLETE
+                        && summary.getStopReason() != StopReason.STOP_REASON_NONE)
                 .isPresent();
     }
 
@@ -101,7 +103,7 @@ final class ClusterConnection implements AutoCloseable {
     }
 
     /**
-     * Refuses to resume an ended campaign on a command or services, unless the workers will compare their present build
+     * Refuses to resume a campaign on a command or services, unless the workers will compare their present build
      * with that of its results: it needs a version, and experiments that are still to run.
      *
      * @param option the option that names the campaign
@@ -112,10 +114,15 @@ final class ClusterConnection implements AutoCloseable {
         }
         findCampaign(definition.getSubmissionKey()).ifPresent(summary -> {
             boolean isFinished = summary.getStopReason() == StopReason.STOP_REASON_COMPLETE;
-            if (isFinished
-                    || (summary.getStopReason() != StopReason.STOP_REASON_NONE
-                            && summary.getExperimentCount() > 0
-                            && summary.getTargetVersion().isEmpty())) {
+            boolean isUnversioned = summary.getExperimentCount() > 0
+                    && summary.getTargetVersion().isEmpty();
+            if (isUnversioned && summary.getStopReason() == StopReason.STOP_REASON_NONE) {
+                throw new InputException("campaign " + summary.getCampaignId()
+                        + " is still running, its target reports no version or build_id, and the target may have"
+                        + " changed since its start; choose another " + option + "\n"
+                        + describeDetachedCampaign(summary.getCampaignId()));
+            }
+            if (isFinished || isUnversioned) {
                 throw new InputException("campaign " + summary.getCampaignId()
                         + (isFinished ? " has finished" : " has ended, its target reports no version or build_id,")
                         + " and the target may have changed since; choose another " + option

@@ -57,8 +57,8 @@ final class SubmitCommand extends Subcommand {
 
     private CampaignPlan attachKey(CampaignPlan newPlan, String key, ClusterConnection cluster) {
         CampaignPlan plan = newPlan.withSubmissionKey(key);
-        // The key names a finished campaign, as it does without --resume.
-        if (resumes && !cluster.hasFinishedCampaign(key)) {
+        // The key names a running or finished campaign, as it does without --resume.
+        if (resumes && cluster.hasStoppedCampaign(key)) {
             cluster.checkResumable(plan.definitions().get(0), "--key");
         }
         return cluster.getClient()

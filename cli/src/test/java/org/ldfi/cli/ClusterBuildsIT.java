@@ -101,6 +101,30 @@ class ClusterBuildsIT {
         runCampaign("unversioned").assertRefused("no version");
     }
 
+    /** The missing worker withholds the verdict, so the campaign still runs when the command is repeated. */
+    @Test
+    void aRunningCampaignWithoutAVersionDoesNotResume() throws Exception {
+        registerTarget("detached", "--target-command", CORRECT_COMMAND + " | sed -u 's/\"version\"/\"ignored\"/'");
+        runLdfi("cluster", "set-min-workers", "--dir", cluster, 2).assertExitCode(ExitCode.OK);
+        Process client = shell.createBuilder(
+                        "exec ldfi run --cluster cluster --target detached --max-faults=1 -o " + getOutput())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try (ClusterConnection connection = new ClusterConnection(cluster)) {
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> connection.getClient().listCampaigns().stream()
+                            .anyMatch(summary ->
+                                    summary.getTargetName().equals("detached") && summary.getExperimentCount() > 0));
+            client.destroyForcibly().waitFor();
+
+            runCampaign("detached", "--max-duration=1m").assertRefused("is still running", "no version", "wait");
+        } finally {
+            client.destroyForcibly();
+            runLdfi("cluster", "set-min-workers", "--dir", cluster, 1).assertExitCode(ExitCode.OK);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"first, COMPLETE", "second, MIXED_VERSIONS"})
     void aCampaignWithAVersionResumesOnlyOverUnchangedFiles(String content, StopReason expectedReason)
