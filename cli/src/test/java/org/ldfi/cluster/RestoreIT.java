@@ -75,6 +75,24 @@ class RestoreIT {
         }
     }
 
+    @Test
+    void aRestoreKeepsAMinWorkersThatClusterJsonHasGainedSinceTheBackup() throws IOException {
+        Path backup = directory.resolve("backup");
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            cluster.runClusterCommand("init", "--coordinators", 1, "--workers", 0, "--min-workers", 1)
+                    .assertExitCode(0);
+            cluster.startNode("coordinator", NAME);
+            cluster.runClusterCommand("set-min-workers", 1).assertExitCode(0);
+            cluster.runClusterCommand("backup", backup).assertExitCode(0);
+            cluster.startAll("--min-workers", 3);
+            cluster.killNodes(NAME);
+
+            cluster.runClusterCommand("restore", backup).assertExitCode(0);
+
+            assertThat(startAndReadMinWorkers(cluster)).isEqualTo(3);
+        }
+    }
+
     private static Integer startAndReadMinWorkers(TestCluster cluster) throws IOException {
         cluster.startNode("coordinator", NAME);
         return cluster.awaitReport(report -> report.minWorkers() != null).minWorkers();

@@ -115,7 +115,8 @@ class SecurityIT {
                             .changeMembership(MembershipRequest.getDefaultInstance())
                             .join())
                     .hasMessageContaining("does not permit");
-            assertThatThrownBy(() -> Backups.writeBackup(client.getChannels(), "", directory.resolve("backup")))
+            assertThatThrownBy(() -> Backups.writeBackup(
+                            client.getChannels(), cluster.getDirectory().readConfig(), directory.resolve("backup")))
                     .hasMessageContaining("does not permit");
         }
     }

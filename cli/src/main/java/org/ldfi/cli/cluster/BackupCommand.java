@@ -19,7 +19,7 @@ final class BackupCommand extends DirectoryCommand {
     @Override
     int run(ClusterDirectory directory) throws IOException, InterruptedException {
         try (CoordinatorChannels channels = CoordinatorChannels.open(directory, Role.COORDINATOR)) {
-            Backups.writeBackup(channels, directory.readConfig().clusterId(), file);
+            Backups.writeBackup(channels, directory.readConfig(), file);
         }
         getOut().println("Wrote " + file + " (" + Files.size(file) + " bytes).");
         return ExitCode.OK;

@@ -20,6 +20,7 @@ import java.util.zip.CheckedOutputStream;
 import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.StateHeader;
+import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.proto.LogPart;
 import org.ldfi.cluster.proto.LogPosition;
 import org.ldfi.cluster.proto.NodeState;
@@ -36,7 +37,7 @@ record BackupFile(Path path) {
     private static final String HEADER = "ldfi backup, format 2\n";
     private static final String FORMAT_ONE_HEADER = "ldfi backup, format 1\n";
 
-    void writeParts(Iterator<LogPart> parts, NodeState leader, String clusterId) throws IOException {
+    void writeParts(Iterator<LogPart> parts, NodeState leader, ClusterConfig config) throws IOException {
         SyncedFiles.createPrivateFile(path, output -> {
             CheckedOutputStream checked = new CheckedOutputStream(output, new CRC32C());
             checked.write(HEADER.getBytes(StandardCharsets.US_ASCII));
@@ -45,7 +46,8 @@ record BackupFile(Path path) {
                 if (part.hasSnapshotPosition()) {
                     part.setEpoch(leader.getEpoch())
                             .setVoters(leader.getVoters())
-                            .setClusterId(clusterId);
+                            .setClusterId(config.clusterId())
+                            .setConfiguredMinWorkers(config.minWorkers());
                 }
                 part.build().writeDelimitedTo(checked);
             }

@@ -21,6 +21,7 @@ import org.ldfi.cluster.client.CoordinatorChannels;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.CoordinatorAddress;
+import org.ldfi.cluster.config.MarkerFile;
 import org.ldfi.cluster.config.Voters;
 import org.ldfi.cluster.node.DataDirectoryRecord;
 import org.ldfi.cluster.proto.Epoch;
@@ -46,7 +47,7 @@ public final class Backups {
     private Backups() {}
 
     /** Writes everything that was acknowledged before the call to {@code file}, atomically. */
-    public static void writeBackup(CoordinatorChannels channels, String clusterId, Path file)
+    public static void writeBackup(CoordinatorChannels channels, ClusterConfig config, Path file)
             throws IOException, InterruptedException {
         if (Files.exists(file)) {
             throw new InputException(file + ": the file exists already");
@@ -59,7 +60,7 @@ public final class Backups {
                         .orElseThrow(() -> new UnavailableException("no coordinator leads"));
                 try (LogDownload parts =
                         LogDownload.ofBackup(channels.getChannel(leader.getName()), leader.getIncarnation())) {
-                    new BackupFile(file).writeParts(parts, leader, clusterId);
+                    new BackupFile(file).writeParts(parts, leader, config);
                     return;
                 }
             } catch (FileAlreadyExistsException e) {
@@ -103,11 +104,15 @@ public final class Backups {
                         }
                         boolean isOwnBackup = origin.getClusterId().equals(config.clusterId())
                                 || replacedLogs.stream().anyMatch(log -> isRelated(origin.getEpoch(), log.epoch()));
-                        return isOwnBackup
+                        boolean hasMinWorkersRisen = origin.getConfiguredMinWorkers() > 0
+                                && origin.getConfiguredMinWorkers() < config.minWorkers();
+                        return isOwnBackup && !hasMinWorkersRisen
                                 ? epoch
                                 : epoch.toBuilder()
                                         .setRestoreId(epoch.getId())
-                                        .setMayBeOwnBackup(origin.getClusterId().isEmpty())
+                                        .setMayBeOwnBackup(isOwnBackup
+                                                || origin.getClusterId().isEmpty())
+                                        .setHadLogBeforeRestore(MarkerFile.LOG_CREATED.exists(directory))
                                         .build();
                     },
                     voters.set(),

@@ -2,6 +2,7 @@ package org.ldfi.cluster.node;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.ldfi.campaign.scheduler.Coordinator;
@@ -49,7 +50,10 @@ record ActiveCoordinator(
                         member.config().elastic(),
                         new CoordinatorOptions.Restore(
                                 admission.epoch().getRestoreId(),
-                                admission.epoch().getMayBeOwnBackup())));
+                                admission.epoch().getMayBeOwnBackup(),
+                                admission.epoch().getHadLogBeforeRestore()
+                                        ? member.config().listWorkerNames()
+                                        : List.of())));
         Replica replica = new Replica(member, identity, admission, log, coordinator, leadershipListener);
         return new ActiveCoordinator(admission, replica, archive, coordinator, eventLoop, chunkLoop);
     }

@@ -1,6 +1,7 @@
 package org.ldfi.campaign.scheduler;
 
 import java.time.Duration;
+import java.util.List;
 import org.ldfi.campaign.proto.Retention;
 
 /**
@@ -37,7 +38,7 @@ public record CoordinatorOptions(
     public static final CoordinatorOptions DEFAULT = new CoordinatorOptions(
             1,
             false,
-            new Restore(0, false),
+            new Restore(0, false, List.of()),
             1_000,
             2_000,
             8_000,
@@ -52,7 +53,7 @@ public record CoordinatorOptions(
                     .build());
 
     /** The fields of a {@link org.ldfi.campaign.proto.LeaderStart}. An {@code id} of 0 stands for no restore. */
-    public record Restore(long id, boolean mayBeOwnBackup) {}
+    public record Restore(long id, boolean mayBeOwnBackup, List<String> configuredWorkerIds) {}
 
     public CoordinatorOptions withMinWorkers(int count) {
         return withMinWorkers(count, isElastic);

@@ -251,6 +251,7 @@ final class Leader {
                 .setInitialMinWorkers(Math.max(1, term.options.minWorkers()))
                 .setRestoreId(term.options.restore().id())
                 .setMayBeOwnBackup(term.options.restore().mayBeOwnBackup())
+                .addAllConfiguredWorkerIds(term.options.restore().configuredWorkerIds())
                 .setRetention(term.options.retention());
         term.executeAfter(proposer.proposeCommand(Command.newBuilder().setLeaderStart(start)), failure -> {
             if (failure == null) {

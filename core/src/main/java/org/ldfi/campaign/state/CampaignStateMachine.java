@@ -343,6 +343,11 @@ public final class CampaignStateMachine {
         Campaign campaign = findCampaign(definition).orElse(null);
         CampaignGroup group =
                 step.hasGroups() ? groups.resolveGroup(request, campaign).orElse(null) : null;
+        if (campaign != null && !Submissions.isSameCampaign(campaign.getDefinition(), definition, step)) {
+            campaign.discardReplay();
+            throw new InputException("the submission key '" + definition.getSubmissionKey() + "' belongs to campaign "
+                    + campaign.getId() + ", which has another target or other search options");
+        }
         if (group != null && CampaignGroups.isBlocked(request, group)) {
             return SubmitReply.newBuilder()
                     .setCampaignId(campaign == null ? group.getId() : campaign.getId())
@@ -354,10 +359,6 @@ public final class CampaignStateMachine {
             checkCampaignLimit(step);
             campaign = Submissions.createCampaign(
                     ++lastCampaignId, definition, submission.getEpochMs(), pool, step, searches);
-        } else if (!Submissions.isSameCampaign(campaign.getDefinition(), definition, step)) {
-            campaign.discardReplay();
-            throw new InputException("the submission key '" + definition.getSubmissionKey() + "' belongs to campaign "
-                    + campaign.getId() + ", which has another target or other search options");
         } else if (groups.requestsResume(request, campaign)) {
             // The releases without end records resumed a campaign beyond the limit.
             if (step.hasEndRecords()
@@ -431,7 +432,8 @@ public final class CampaignStateMachine {
             leaders.remove(0);
         }
         if (start.getMayBeOwnBackup()) {
-            membership.applyAmbiguousRestore(start.getRestoreId(), start.getInitialMinWorkers());
+            membership.applyAmbiguousRestore(
+                    start.getRestoreId(), start.getInitialMinWorkers(), start.getConfiguredWorkerIdsList());
         } else {
             membership.applyRestore(start.getRestoreId(), start.getInitialMinWorkers());
         }

@@ -113,13 +113,30 @@ public final class Membership {
         }
     }
 
-    /** As {@link #applyRestore}, for a backup that may be this cluster's own. Its retirements and a larger {@code min_workers} stay. */
-    void applyAmbiguousRestore(long newRestoreId, int minWorkers) {
+    /**
+     * As {@link #applyRestore}, for a backup that may be this cluster's own. Its retirements and a larger {@code min_workers} stay. As
+     * in {@code retire}, each of {@code configuredIds} that is retired lowers {@code minWorkers} by one if too few of them remain.
+     */
+    void applyAmbiguousRestore(long newRestoreId, int minWorkers, List<String> configuredIds) {
         List<WorkerRecord> retiredRecords = recordsById.values().stream()
                 .filter(record -> record.getState() == WorkerState.WORKER_STATE_RETIRED)
                 .toList();
         if (newRestoreId != restoreId) {
-            applyRestore(newRestoreId, Math.max(minWorkers, getMinWorkers()));
+            int retiredCount = (int) configuredIds.stream()
+                    .filter(id -> getState(id) == WorkerState.WORKER_STATE_RETIRED)
+                    .count();
+            int spareCount = Math.max(0, configuredIds.size() - minWorkers);
+            int loweredMinWorkers = minWorkers - Math.max(0, retiredCount - spareCount);
+            int currentMinWorkers = Math.max(loweredMinWorkers, getMinWorkers());
+            // A departure lowers the value only until a further worker joins.
+            int fullMinWorkers = Math.max(currentMinWorkers, fleet.toRecord().getMinWorkers());
+            applyRestore(newRestoreId, fullMinWorkers);
+            fleet = new Fleet(
+                    MembershipRecord.newBuilder()
+                            .setMinWorkers(fullMinWorkers)
+                            .setDepartureCount(fullMinWorkers - currentMinWorkers)
+                            .build(),
+                    0);
             retiredRecords.forEach(this::putRecord);
         }
     }

@@ -109,6 +109,16 @@ class CampaignGroupTest {
     }
 
     @Test
+    void theKeyOfACancelledPartIsRefusedForAnotherTarget() {
+        long id = defineGroup("night", 2, 0).submitAllParts(false);
+        client.cancelCampaign(id);
+        CampaignDefinition.Builder other =
+                cluster.defineCampaign("night#part-1", Meshes.createFanOut(2), 2, SearchOptions.Mode.GUARDED);
+
+        assertThatThrownBy(() -> cluster.submit(other)).hasMessageContaining("belongs to campaign " + (id + 1));
+    }
+
+    @Test
     void retentionCountsFromTheEndOfTheLastPartAndDeletesAllParts() {
         SimulatedGroup group = SimulatedGroup.create(
                 cluster, "night", List.of(definePart("quick", 0), definePart("slow", SLOW_DELAY_MS)));

@@ -64,7 +64,7 @@ class MembershipTest {
                 .setWorkerId("live");
         Membership membership = new Membership(record.build());
 
-        membership.applyAmbiguousRestore(1, configuredCount);
+        membership.applyAmbiguousRestore(1, configuredCount, List.of());
 
         assertThat(membership.getMinWorkers()).isEqualTo(expectedCount);
         assertThat(membership.getState("retired")).isEqualTo(WorkerState.WORKER_STATE_RETIRED);
@@ -72,8 +72,51 @@ class MembershipTest {
 
         membership.applyRequest(
                 MembershipRequest.newBuilder().setSetMinWorkers(2).build());
-        membership.applyAmbiguousRestore(1, configuredCount);
+        membership.applyAmbiguousRestore(1, configuredCount, List.of());
         assertThat(membership.getMinWorkers()).as("under the next leader").isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2, live retired, 1",
+        "3, live other retired, 2",
+        "2, live other retired, 2",
+        "2, live other, 2",
+        "5, live retired, 4"
+    })
+    void onlyTheRetirementOfAConfiguredWorkerThatIsNeededLowersMinWorkersInAnAmbiguousRestore(
+            int configuredCount, String configuredIds, int expectedCount) {
+        MembershipRecord.Builder record = MembershipRecord.newBuilder().setMinWorkers(1);
+        for (String workerId : List.of("retired", "retired-elsewhere")) {
+            record.addWorkersBuilder()
+                    .setState(WorkerState.WORKER_STATE_RETIRED)
+                    .getWorkerBuilder()
+                    .setWorkerId(workerId);
+        }
+        Membership membership = new Membership(record.build());
+
+        membership.applyAmbiguousRestore(1, configuredCount, List.of(configuredIds.split(" ")));
+
+        assertThat(membership.getMinWorkers()).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void theDeparturesInAnAmbiguousBackupLowerMinWorkersOnlyUntilTheirWorkersJoin() {
+        Membership membership = new Membership(MembershipRecord.newBuilder()
+                .setMinWorkers(4)
+                .setDepartureCount(2)
+                .build());
+        List<Integer> minWorkerCounts = new ArrayList<>();
+
+        membership.applyAmbiguousRestore(1, 2, List.of());
+        for (int index = 0; index < 5; index++) {
+            WorkerRecord.Builder join = WorkerRecord.newBuilder().setState(WorkerState.WORKER_STATE_LIVE);
+            join.getWorkerBuilder().setWorkerId("worker-" + index);
+            membership.applyWorkerChange(join.build(), index);
+            minWorkerCounts.add(membership.getMinWorkers());
+        }
+
+        assertThat(minWorkerCounts).containsExactly(2, 2, 3, 4, 4);
     }
 
     private static final class Scenario {
