@@ -17,6 +17,11 @@ The tests are `RestoreGuardsIT.aRestoreOfAnOlderBackupOnAReplacedCoordinatorRepo
 The cluster still ignores that backup. `aRestoreOfAnOlderBackupOnAReplacedCoordinatorIsRefusedOrApplied` and `aRestoreOnTheSeparateMachineOfAVoterReportsSuccess`
 are expected to fail. Neither the log nor the backup is lost, and `aSecondRestoreOnAVoterAppliesAnUnusedBackup` runs the runbook's repair.
 
+**No offline restore can fix it.** Take two histories in which every node is stopped, and the command runs on a machine with the same bytes. In the first that coordinator was stopped first, and still votes. In the second a standby has
+replaced it since. The command exits alike in both, so success is right in both only if the cluster applies the backup in the second. But the voters must start without a replaced node, since it may be lost for good, and they cannot tell a lost one from one that starts later.
+So they may acknowledge new entries before they learn of the backup, and applying it would then lose those. Hence the command either reports a false success in the second history, or no success in the first. It does the latter.
+A restore through a running majority would know, but is another command, and a cluster that needs a restore often has no majority.
+
 | option | why not |
 | --- | --- |
 | Refuse | All nodes are stopped, so the command reads the same bytes as on a voter that was stopped first. It would refuse every restore on separate machines with a standby. |

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.cluster.proto.Epoch;
 import org.ldfi.cluster.proto.LogPosition;
 import org.ldfi.cluster.proto.NodeState;
@@ -248,6 +249,15 @@ class RejoinRuleTest {
                                 .setPhase(Phase.PHASE_REJOINING)
                                 .build()))
                 .isEqualTo(new Copy(leader, 4));
+    }
+
+    /** The same answers arise if this disk was rolled back, and the missing coordinator has a later entry that both acknowledged. */
+    @Test
+    @ExpectedFailure
+    void oneOfThreeCoordinatorsRestartsWhileAnotherIsDead() {
+        Decision decision = decideRejoin(createRestarted(0, 2, 10), activateNode(createRestarted(1, 2, 10), false));
+
+        assertThat(decision).isInstanceOf(Keep.class);
     }
 
     private static NodeState createRestored(int index, long lastIndex) {
