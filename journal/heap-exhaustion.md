@@ -70,6 +70,6 @@ Each row below is one run on four busy cores, with `--confirm 1900` on a mesh of
 
 ## What stays
 
-- The limits follow the leader's heap and an estimate. A coordinator with less memory, several large selections in one entry, or a cause that nobody has found can still fill a heap. That stalls the coordinator until the
+- The limits follow [the smallest heap](bugs/small-follower-exits.md) and an estimate. A coordinator that restarts with less memory than its state needs, several large selections in one entry, or a cause that nobody has found can still fill a heap. That stalls the coordinator until the
   collector gives up, and can end it through another thread. And the campaign whose entry fails need not be the one that filled the heap.
 - A campaign that the guard ends keeps only one failing set for each finding.

@@ -39,6 +39,11 @@ public interface ReplicatedLog {
         return true;
     }
 
+    /** Returns the smallest heap of any coordinator, as the leader last saw them, divided by that of this one. */
+    default double getMinHeapRatio() {
+        return 1;
+    }
+
     /** Returns why the coordinators are degraded, as the leader last saw them; empty if they are all up to date. */
     List<Blocker> getBlockers();
 }

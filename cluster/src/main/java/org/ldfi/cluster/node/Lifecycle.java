@@ -66,6 +66,7 @@ final class Lifecycle {
                 .setHadLog(MarkerFile.LOG_CREATED.exists(directory)
                         || LogStore.hasAnyLog(member.store().getDataDirectory()))
                 .setRunId(ThreadLocalRandom.current().nextLong())
+                .setMaxHeapBytes(Runtime.getRuntime().maxMemory())
                 .setPid(ProcessHandle.current().pid())
                 .setDataDirectory(member.store().getDataDirectory().toString())
                 .setBlocker(Blockers.create("it is reading its log", "wait"))

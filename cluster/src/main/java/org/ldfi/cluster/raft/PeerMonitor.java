@@ -25,6 +25,8 @@ final class PeerMonitor {
     private long answerNanos;
     private boolean hasReturned;
     private boolean isProbing;
+    /** It outlives {@link #state}, because a peer whose heap is full stops answering. */
+    private volatile long maxHeapBytes = Long.MAX_VALUE;
 
     /** A commit index of this coordinator that the peer has not been seen to acknowledge, and when it was sampled. */
     private long awaitedIndex;
@@ -38,6 +40,11 @@ final class PeerMonitor {
 
     String getName() {
         return name;
+    }
+
+    /** Returns the heap that the peer has last reported, or {@link Long#MAX_VALUE}. */
+    long getMaxHeapBytes() {
+        return maxHeapBytes;
     }
 
     /** Starts a probe, unless one is outstanding. */
@@ -64,6 +71,8 @@ final class PeerMonitor {
         }
         hasReturned |= state == null || state.getPhase() != answer.getPhase();
         state = answer;
+        // An earlier release reports no heap.
+        maxHeapBytes = answer.getMaxHeapBytes() > 0 ? answer.getMaxHeapBytes() : Long.MAX_VALUE;
         answerNanos = System.nanoTime();
         if (answer.getAcknowledgedIndex() >= awaitedIndex) {
             awaitedIndex = ownCommitIndex;

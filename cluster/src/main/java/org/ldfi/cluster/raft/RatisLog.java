@@ -118,6 +118,11 @@ public final class RatisLog implements ReplicatedLog {
     }
 
     @Override
+    public double getMinHeapRatio() {
+        return getReplica().getMinHeapRatio();
+    }
+
+    @Override
     public List<Blocker> getBlockers() {
         return getReplica().getBlockers();
     }

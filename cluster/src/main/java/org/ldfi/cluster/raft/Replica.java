@@ -262,6 +262,14 @@ public final class Replica implements Closeable {
         }
     }
 
+    double getMinHeapRatio() {
+        long ownBytes = Runtime.getRuntime().maxMemory();
+        return (double) monitors.stream()
+                        .mapToLong(PeerMonitor::getMaxHeapBytes)
+                        .reduce(ownBytes, Math::min)
+                / ownBytes;
+    }
+
     List<Blocker> getBlockers() {
         NodeState state = getState();
         return monitors.stream()

@@ -32,9 +32,18 @@ final class RunningSizes {
         return term.state.getRunningCampaigns().stream().mapToLong(estimator).sum();
     }
 
+    /** Every coordinator runs each search, so the limits follow the smallest heap. */
+    long getMaxRunningBytes() {
+        return (long) (term.options.maxRunningBytes() * term.log.getMinHeapRatio());
+    }
+
+    long getMaxHeapBytes() {
+        return (long) (term.options.maxHeapBytes() * term.log.getMinHeapRatio());
+    }
+
     /** Returns the {@code free_heap_bytes} of the next entry. It is logged, so coordinators with different heaps end the same campaigns. */
     long computeFreeHeapBytes() {
-        long maxBytes = term.options.maxHeapBytes();
+        long maxBytes = getMaxHeapBytes();
         return Math.max(maxBytes / MIN_GROWTH_DIVISOR, maxBytes - sumBytes(this::estimateHeapBytes));
     }
 }

@@ -28,7 +28,6 @@ final class SizeLimit {
     private final Term term;
     private final Proposer proposer;
     private final RunningSizes sizes;
-    private final List<Limit> limits;
     /** The size of each admitted submission that is not applied yet, by submission key. */
     private final Map<String, Long> reservedBytesByKey = new HashMap<>();
 
@@ -41,11 +40,19 @@ final class SizeLimit {
         this.term = term;
         this.proposer = proposer;
         this.sizes = sizes;
-        long runningBytes = term.options.maxRunningBytes();
-        long heapBytes = term.options.maxHeapBytes();
-        this.limits = List.of(
-                new Limit(sizes::estimateRunningBytes, runningBytes, runningBytes, "a quarter"),
-                new Limit(sizes::estimateHeapBytes, heapBytes, heapBytes - heapBytes / HEADROOM_DIVISOR, "half"));
+    }
+
+    private List<Limit> listLimits() {
+        long runningBytes = sizes.getMaxRunningBytes();
+        long heapBytes = sizes.getMaxHeapBytes();
+        String heapName = term.log.getMinHeapRatio() < 1 ? "the smallest coordinator's heap" : "the coordinator's heap";
+        return List.of(
+                new Limit(sizes::estimateRunningBytes, runningBytes, runningBytes, "a quarter of " + heapName),
+                new Limit(
+                        sizes::estimateHeapBytes,
+                        heapBytes,
+                        heapBytes - heapBytes / HEADROOM_DIVISOR,
+                        "half of " + heapName));
     }
 
     /**
@@ -67,8 +74,9 @@ final class SizeLimit {
         long reservedBytes =
                 reservedBytesByKey.values().stream().mapToLong(Long::longValue).sum()
                         - reservedBytesByKey.getOrDefault(key, 0L);
-        limits.forEach(
-                limit -> checkAdmission(limit, requiredBytes, sizes.sumBytes(limit.estimator()) + reservedBytes));
+        listLimits()
+                .forEach(limit ->
+                        checkAdmission(limit, requiredBytes, sizes.sumBytes(limit.estimator()) + reservedBytes));
         CompletableFuture<T> reply = submitter.get();
         reservedBytesByKey.merge(key, requiredBytes, Math::max);
         Futures.observeOutcome(reply, (value, failure) -> reservedBytesByKey.remove(key));
@@ -82,7 +90,7 @@ final class SizeLimit {
         boolean isTooLarge = requiredBytes > limit.admissionBytes();
         String message =
                 ("the campaign needs %d KiB of memory, and the running campaigns hold %d KiB; the limit is %d KiB,"
-                                + " %s%s of the coordinator's heap; %s, or raise that heap")
+                                + " %s%s; %s, or raise that heap")
                         .formatted(
                                 requiredBytes >> 10,
                                 usedBytes >> 10,
@@ -94,7 +102,7 @@ final class SizeLimit {
     }
 
     void checkCampaigns() {
-        limits.forEach(this::checkLimit);
+        listLimits().forEach(this::checkLimit);
     }
 
     private void checkLimit(Limit limit) {
@@ -108,8 +116,8 @@ final class SizeLimit {
         StopProposal.Builder stop = StopProposal.newBuilder()
                 .setCampaignId(largest.getId())
                 .setReason(StopReason.STOP_REASON_LIMIT_EXCEEDED)
-                .setMessage(("the running campaigns hold %d KiB, and this one %d KiB; the limit is %d KiB, %s of"
-                                + " the coordinator's heap; raise that heap and resume, or narrow the campaign")
+                .setMessage(("the running campaigns hold %d KiB, and this one %d KiB; the limit is %d KiB, %s;"
+                                + " raise that heap and resume, or narrow the campaign")
                         .formatted(
                                 totalBytes >> 10,
                                 limit.estimator().applyAsLong(largest) >> 10,

@@ -25,6 +25,8 @@ final class SimulatedConsensus {
     double appendFaultProbability;
     /** False makes leaders blind to missing coordinators, so that only the barrier withholds verdicts. */
     boolean reportsBlockers = true;
+
+    double minHeapRatio = 1;
     /** Planted faults, which the invariants must detect. */
     boolean appliesBeforeCommit;
 

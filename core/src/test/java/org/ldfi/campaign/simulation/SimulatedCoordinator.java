@@ -214,6 +214,11 @@ final class SimulatedCoordinator implements ReplicatedLog {
     }
 
     @Override
+    public double getMinHeapRatio() {
+        return consensus.minHeapRatio;
+    }
+
+    @Override
     public List<Blocker> getBlockers() {
         return consensus.voters.getVoters().stream()
                 .filter(node -> consensus.reportsBlockers && simulator.getTimeMs() - node.lastHeartbeatMs > 1_000)

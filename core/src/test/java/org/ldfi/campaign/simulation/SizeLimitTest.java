@@ -100,6 +100,18 @@ class SizeLimitTest {
     }
 
     @Test
+    void theLimitsFollowAFollowerThatRestartsWithASmallerHeap() {
+        SimulatedCluster cluster =
+                SimulatedCluster.start(4, CoordinatorOptions.DEFAULT.withMemoryLimits(6_000_000, 12_000_000));
+        long id = cluster.submit(defineWideCampaign(cluster, "large"));
+
+        cluster.consensus.minHeapRatio = 0.25;
+
+        assertThat(cluster.awaitEnd(id, 100_000).getStopMessage())
+                .contains("the limit is 2929 KiB, half of the smallest coordinator's heap");
+    }
+
+    @Test
     void aSubmissionWaitsWhileTheRequestedRunsOfOthersLeaveLittleRoom() {
         SimulatedCluster cluster =
                 SimulatedCluster.start(4, CoordinatorOptions.DEFAULT.withMemoryLimits(2_300_000, 4_600_000));
