@@ -7,7 +7,6 @@ import static org.ldfi.targets.services.FakeServices.LONG_TIMEOUT;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -161,12 +160,11 @@ class HttpSetupIT extends HttpTargetTestBase {
 
     @Test
     void endlessOutputOfAServiceIsTruncated() throws IOException {
-        Path logFile = directory.resolve("service.log");
         ProcessBuilder builder =
                 new ProcessBuilder("sh", "-c", "head -c 70000000 /dev/zero; while sleep 0.1; do echo later; done");
-        try (LoggedProcess process = LoggedProcess.start("service", builder, logFile)) {
+        try (LoggedProcess process = LoggedProcess.start("service", builder, directory)) {
             await().atMost(LONG_TIMEOUT)
-                    .until(() -> process.readLogEnd().endsWith("later") && Files.size(logFile) < 10_000_000);
+                    .until(() -> process.readLogEnd().endsWith("later") && process.readLog().length < 10_000_000);
         }
     }
 }

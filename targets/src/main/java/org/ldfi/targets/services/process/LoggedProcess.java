@@ -2,14 +2,9 @@ package org.ldfi.targets.services.process;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.concurrent.Executors;
@@ -27,40 +22,29 @@ import org.ldfi.targets.services.proxy.Secrets;
  *
  * @param label what the command is, such as {@code billing.0} or {@code reset}
  */
-public record LoggedProcess(String label, ProcessTree tree, Path logFile, Future<?> truncation)
+public record LoggedProcess(String label, ProcessTree tree, LogFile log, Future<?> truncation)
         implements AutoCloseable {
     private static final int MAX_EXCERPT_BYTES = 2000;
     /** The name of a credential may come long before the excerpt that holds the end of its value. */
     private static final int MAX_REDACTED_BYTES = 64 << 10;
 
     private static final long PAGE_BYTES = 4096;
-    private static final long MAX_LOG_BYTES = 64 << 20;
     private static final long TRUNCATION_INTERVAL_MS = 100;
     private static final ScheduledExecutorService TRUNCATOR =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log-truncator", true));
 
-    public static LoggedProcess start(String label, ProcessBuilder builder, Path logFile) throws IOException {
-        Files.deleteIfExists(logFile);
-        builder.redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
-        return new LoggedProcess(
-                label,
-                ProcessTree.start(builder),
-                logFile,
-                TRUNCATOR.scheduleWithFixedDelay(
-                        () -> truncateLog(logFile),
-                        TRUNCATION_INTERVAL_MS,
-                        TRUNCATION_INTERVAL_MS,
-                        TimeUnit.MILLISECONDS));
-    }
-
-    private static void truncateLog(Path logFile) {
-        try (FileChannel channel = FileChannel.open(logFile, StandardOpenOption.WRITE)) {
-            if (channel.size() > MAX_LOG_BYTES) {
-                channel.truncate(0);
-            }
-        } catch (IOException e) {
-            // This ends the schedule: the file has been deleted.
-            throw new UncheckedIOException(e);
+    public static LoggedProcess start(String label, ProcessBuilder builder, Path logDirectory) throws IOException {
+        LogFile log = new LogFile(logDirectory);
+        try {
+            return new LoggedProcess(
+                    label,
+                    log.startWriter(builder),
+                    log,
+                    TRUNCATOR.scheduleWithFixedDelay(
+                            log::limitSize, TRUNCATION_INTERVAL_MS, TRUNCATION_INTERVAL_MS, TimeUnit.MILLISECONDS));
+        } catch (IOException | RuntimeException e) {
+            log.close();
+            throw e;
         }
     }
 
@@ -97,15 +81,18 @@ public record LoggedProcess(String label, ProcessTree tree, Path logFile, Future
     }
 
     private String readLogEnd(int maxByteCount) throws IOException {
-        try (FileChannel channel = FileChannel.open(logFile)) {
-            // The margin lets a secret be recognized that the start of the excerpt would cut in two.
-            int byteCount = maxByteCount + Secrets.getMaxEncodedLength();
-            long startPosition = Math.max(0, channel.size() - byteCount);
-            InputStream input = Channels.newInputStream(channel.position(startPosition));
-            String text = new String(input.readNBytes(byteCount), StandardCharsets.UTF_8);
-            return Secrets.maskSecretsFrom(text, startPosition == 0 ? 0 : Secrets.getMaxEncodedLength())
-                    .strip();
-        }
+        // The margin lets a secret be recognized that the start of the excerpt would cut in two.
+        int byteCount = maxByteCount + Secrets.getMaxEncodedLength();
+        byte[] bytes = log.readEnd(byteCount + 1);
+        int skippedCount = bytes.length > byteCount ? 1 : 0;
+        String text = new String(bytes, skippedCount, bytes.length - skippedCount, StandardCharsets.UTF_8);
+        return Secrets.maskSecretsFrom(text, skippedCount == 0 ? 0 : Secrets.getMaxEncodedLength())
+                .strip();
+    }
+
+    /** Returns the whole output, with its secrets. */
+    public byte[] readLog() throws IOException {
+        return log.readEnd(Integer.MAX_VALUE);
     }
 
     /** Returns the resident memory of the process and its children, or 0 where {@code /proc} does not tell. */
@@ -131,5 +118,6 @@ public record LoggedProcess(String label, ProcessTree tree, Path logFile, Future
     public void close() {
         tree.close();
         truncation.cancel(false);
+        log.close();
     }
 }

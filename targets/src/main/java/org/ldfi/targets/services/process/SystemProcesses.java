@@ -342,15 +342,18 @@ final class SystemProcesses implements ServiceProcesses {
     @Override
     public String runCommand(String label, @Nullable ShellCommand command) throws IOException, InterruptedException {
         if (command != null) {
-            try (LoggedProcess process =
-                    LoggedProcess.start(label, createBuilder(command, Map.of()), resolveFile(label + ".log"))) {
-                if (process.awaitExit(file.timing().startTimeout()).orElse(-1) != 0) {
-                    throw new InputException(file.sourceName() + ": " + process.describeFailure());
-                }
+            try (LoggedProcess process = LoggedProcess.start(label, createBuilder(command, Map.of()), directory)) {
+                awaitSuccess(process);
                 return process.readLogEnd();
             }
         }
         return "";
+    }
+
+    private void awaitSuccess(LoggedProcess process) throws IOException, InterruptedException {
+        if (process.awaitExit(file.timing().startTimeout()).orElse(-1) != 0) {
+            throw new InputException(file.sourceName() + ": " + process.describeFailure());
+        }
     }
 
     @Override
@@ -358,13 +361,11 @@ final class SystemProcesses implements ServiceProcesses {
             throws IOException, InterruptedException {
         String fileName = UUID.randomUUID().toString();
         Path inputFile = Files.write(resolveFile(fileName + ".body"), input);
-        Path logFile = resolveFile(fileName + ".log");
         try (LoggedProcess check = LoggedProcess.start(
-                "expect", createBuilder(command, variables).redirectInput(inputFile.toFile()), logFile)) {
+                "expect", createBuilder(command, variables).redirectInput(inputFile.toFile()), directory)) {
             return new CheckOutput(check.awaitExit(timeout).orElse(-1), check.readRedactedLogEnd());
         } finally {
             Files.deleteIfExists(inputFile);
-            Files.deleteIfExists(logFile);
         }
     }
 
@@ -376,13 +377,21 @@ final class SystemProcesses implements ServiceProcesses {
     }
 
     private String runBuildIdCommand() throws IOException, InterruptedException {
-        String output = runCommand("build_id", file.buildId());
+        String output = "";
+        byte[] wholeOutput = {};
+        ShellCommand command = file.buildId();
+        if (command != null) {
+            try (LoggedProcess process = LoggedProcess.start("build_id", createBuilder(command, Map.of()), directory)) {
+                awaitSuccess(process);
+                output = process.readLogEnd();
+                wholeOutput = process.readLog();
+            }
+        }
         if (output.isEmpty()) {
             throw new InputException(
                     file.sourceName() + ": 'build_id' printed nothing; make it print a commit or an image id");
         }
         // A shortened or masked output does not identify the build.
-        byte[] wholeOutput = Files.readAllBytes(resolveFile("build_id.log"));
         return output.equals(new String(wholeOutput, StandardCharsets.UTF_8).strip())
                 ? output.replace('\n', ' ')
                 : UUID.nameUUIDFromBytes(wholeOutput).toString();
@@ -476,8 +485,7 @@ final class SystemProcesses implements ServiceProcesses {
             pendingStop.deferDeletion(directory);
         }
         if (command != null && !isClosed) {
-            processesByLabel.put(
-                    label, LoggedProcess.start(label, createBuilder(command, variables), resolveFile(label + ".log")));
+            processesByLabel.put(label, LoggedProcess.start(label, createBuilder(command, variables), directory));
         }
     }
 
