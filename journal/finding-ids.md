@@ -61,3 +61,16 @@ An id is a function of one run, so that a replay, a rerun and the next night agr
 
 Pins compare the statements and the failed calls, where a change asks for a new acceptance and renames nothing. The two ids of a spent retry budget under two searches have no such argument: the inferred search knows the budget from its model,
 and a single trace does not show it. One id would have to drop that cause, and merge it with the failures of the calls that it refuses.
+
+## The state of each shared or split id
+
+A proof is a pair of systems whose runs give ldfi the same input, and which need different ids. It rules out every rule on the evidence, and not only those that were tried.
+
+| case | settled by | expected failure |
+| --- | --- | --- |
+| Two broken fallbacks | [A failed attempt](bugs/broken-fallbacks-share-id.md), and the proof above | `FailedResponsesIT.twoBrokenFallbacksOfOneCallAreTwoFindings` |
+| Two queries of one table | The proof above | `ProxyKnownIssuesTest.differentQueriesOfOneTableHaveDifferentCauses` |
+| Messages that differ in numbers | [A failed attempt](bugs/lost-charge-hides-double-charge.md), and [a proof](#numbers-in-a-message) | `FindingIdKnownIssuesTest.resultsThatDifferOnlyInNonzeroNumbersHaveTwoIds` |
+| A constant path under a mask | The proof above | `CallNamesIT.aMaskOfAPathSegmentSparesAConstantPath` |
+| One defect under two searches | [A failed attempt](bugs/cleanup-test-taken-for-budget.md) | `FindingIdKnownIssuesTest.spentRetryBudgetHasOneIdInBothSearches` |
+| A user's name in a key | [A fix](bugs/key-prefix-value-changes-id.md) if it is an attribute and a further name follows; otherwise the proof above | Three in `TableNamesTest` |
