@@ -82,7 +82,12 @@ public final class PinnedAcceptances {
                         .toList(),
                 findings,
                 profiles);
-        return new Pin(true, pin.findings().stream().map(evidence::addWitness).toList(), pin.counterFindingIds());
+        return new Pin(
+                true,
+                pin.findings().stream()
+                        .map(profile -> evidence.addWitnesses(profile, profiles))
+                        .toList(),
+                pin.counterFindingIds());
     }
 
     private static AcceptanceTable createTable(

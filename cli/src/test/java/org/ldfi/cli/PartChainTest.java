@@ -236,6 +236,15 @@ class PartChainTest {
         assertThat(runNight("tuesday", formatBaseline("monday")).out()).contains("1 ongoing");
     }
 
+    @ParameterizedTest
+    @CsvSource({"parts", "parts/play.dependencies", "parts/play.dependencies/result.json"})
+    void baselineThatHasLostAPartIsRefused(String lostName) throws IOException {
+        runNight("monday");
+        SyncedFiles.deleteTree(monday.resolve(lostName));
+
+        runNight("tuesday", phoneOption, formatBaseline("monday")).assertRefused("lacks the result of this part");
+    }
+
     private static void deleteResults(Path output) throws IOException {
         for (String name : List.of("result.json", "report.html", "parts/play.dependencies/result.json")) {
             Files.delete(output.resolve(name));

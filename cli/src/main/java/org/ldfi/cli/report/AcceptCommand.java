@@ -1,9 +1,13 @@
 package org.ldfi.cli.report;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
@@ -75,11 +79,9 @@ public final class AcceptCommand extends Subcommand {
     }
 
     private void writeEntry(String entryId, AcceptableIds ids) {
-        List<Acceptance> entries = readEntries();
-        LockFile lockFile = LockFile.read(acceptedFile, entries);
         Acceptance acceptance = createEntry(
                 entryId,
-                entries.stream()
+                readEntries().stream()
                         .filter(entry -> entry.id().equals(entryId))
                         .findFirst()
                         .orElse(null));
@@ -90,11 +92,7 @@ public final class AcceptCommand extends Subcommand {
             throw new InputException(
                     path + ": no finding of release 0.4.0 or later belongs to the id '" + entryId + "'");
         }
-        lockFile.pins().merge(entryId, pin, Pin::mergePin);
-        String text = AcceptedFindingsFile.formatWithEntry(acceptedFile, acceptance);
-        // A pin without an entry has no effect, so the lock file is written first.
-        lockFile.write(resolveLinks(LockFile.getPath(acceptedFile)));
-        AtomicFiles.write(resolveLinks(acceptedFile), output -> output.write(text.getBytes(StandardCharsets.UTF_8)));
+        runExclusively(() -> writeFiles(acceptance, pin));
         long findingCount =
                 pin.findings().stream().map(FindingProfile::id).distinct().count();
         getOut().println("Accepted " + entryId + " ("
@@ -104,6 +102,29 @@ public final class AcceptCommand extends Subcommand {
         if (pin.findings().stream().anyMatch(profile -> profile.knownSize() != null)) {
             getOut().println("The campaign has not searched all of its fault sets. If a later night finds others,"
                     + " accept it again from that night.");
+        }
+    }
+
+    private void writeFiles(Acceptance acceptance, Pin pin) {
+        LockFile lockFile = LockFile.read(acceptedFile, readEntries());
+        lockFile.pins().merge(acceptance.id(), pin, Pin::mergePin);
+        String text = AcceptedFindingsFile.formatWithEntry(acceptedFile, acceptance);
+        // A pin without an entry has no effect, so the lock file is written first.
+        lockFile.write(resolveLinks(LockFile.getPath(acceptedFile)));
+        AtomicFiles.write(resolveLinks(acceptedFile), output -> output.write(text.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    /** Waits for this user's other {@code accept} commands. Both files are replaced, and no third belongs in the user's repository. */
+    private static synchronized void runExclusively(Runnable action) {
+        Path file = Path.of(
+                System.getProperty("java.io.tmpdir"),
+                "ldfi-accept-" + System.getProperty("user.name").hashCode());
+        try (FileChannel channel = FileChannel.open(
+                file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)) {
+            channel.lock();
+            action.run();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot lock " + file + ": " + e, e);
         }
     }
 

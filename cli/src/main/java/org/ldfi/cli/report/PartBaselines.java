@@ -9,9 +9,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.InputException;
 import org.ldfi.model.Request;
 import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.compare.WarmStart;
+import org.ldfi.report.parts.PartsResult;
 import org.ldfi.report.parts.PartsResultBuilder;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.PartKey;
@@ -31,7 +33,7 @@ public final class PartBaselines {
     /**
      * @param baselinePath null for no baseline
      * @param isDivided whether the later campaign is
-     * @throws org.ldfi.model.InputException if the baseline has no result, so that its log may have further findings
+     * @throws InputException if the baseline has no result, so that its log may have further findings, or has lost that of a part
      */
     public PartBaselines(@Nullable Path baselinePath, boolean isDivided) {
         Optional<PartsDirectory> divided = Optional.ofNullable(baselinePath).flatMap(PartsDirectory::find);
@@ -47,6 +49,19 @@ public final class PartBaselines {
                         new Candidate(StoredPartKeys.readKey(CampaignDirectory.open(baselinePath)), baselinePath)));
         if (!CampaignDirectory.ofPart(baselinePath).hasResult()) {
             throw CampaignDirectory.createNoResultError(baselinePath);
+        }
+        divided.ifPresent(PartBaselines::checkPartsExist);
+    }
+
+    /** A part that a copy has lost would otherwise pass for one that never started. */
+    private static void checkPartsExist(PartsDirectory baseline) {
+        for (PartsResult.PartOutcome outcome : PartsResult.read(baseline).parts()) {
+            if (outcome.stopReason() != null
+                    && baseline.findResult(outcome.part()).isEmpty()) {
+                throw new InputException(
+                        baseline.resolvePart(outcome.part())
+                                + ": the baseline lacks the result of this part; copy its whole directory, of which only 'state' may be left out");
+            }
         }
     }
 

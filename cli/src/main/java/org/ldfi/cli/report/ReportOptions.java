@@ -21,6 +21,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.cli.LocalRerunner;
@@ -33,6 +34,7 @@ import org.ldfi.report.compare.Acceptance;
 import org.ldfi.report.compare.CampaignComparer;
 import org.ldfi.report.compare.Comparison;
 import org.ldfi.report.compare.Pin;
+import org.ldfi.report.compare.PinEvidence;
 import org.ldfi.report.compare.Rerunner;
 import org.ldfi.report.compare.StoredAcceptances;
 import org.ldfi.report.dependency.FlowDependencies;
@@ -225,7 +227,14 @@ public final class ReportOptions {
         Optional.ofNullable(pendingComparison)
                 .or(() -> Comparison.readPending(directory))
                 .ifPresent(pending -> documents.put(Comparison.FILE_NAME, pending));
+        PinEvidence.readInherited(Stream.concat(Stream.of(directory), streamBaselines()))
+                .ifPresent(evidence -> documents.put(CampaignDirectory.PIN_EVIDENCE_FILE, evidence));
         return documents;
+    }
+
+    private Stream<CampaignDirectory> streamBaselines() {
+        return Stream.concat(Stream.ofNullable(baselinePath), otherBaselinePaths.stream())
+                .map(CampaignDirectory::ofPart);
     }
 
     /** Stores the inputs of a part that never started. Without {@code --accepted}, the accepted findings of its run still apply. */
@@ -321,6 +330,7 @@ public final class ReportOptions {
             // The baseline's part never started, or is one of several, so only the open findings are compared.
             pendingComparison.write(directory);
         }
+        PinEvidence.readInherited(streamBaselines()).ifPresent(evidence -> evidence.addTo(directory));
         Rerunner rerunner = rerunnerAdapter.apply(new LocalRerunner(
                 directory, source, remainingMs, command.commandLine().getErr()));
         Comparison comparison = baseline == null

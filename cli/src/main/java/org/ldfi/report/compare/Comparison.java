@@ -1,6 +1,5 @@
 package org.ldfi.report.compare;
 
-import java.nio.file.Files;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
@@ -138,6 +137,23 @@ public record Comparison(
                     changes.stream()
                             .filter(other -> experiments.add(other.finding.toExperiment()))
                             .toList());
+        }
+
+        /** Returns this change with {@code witnesses} among its {@code otherScopes}, so that it is not resolved while one fails. */
+        Change withWitnesses(List<Experiment> witnesses) {
+            Stream<Change> scopes = witnesses.stream()
+                    .map(witness -> new Change(
+                            status,
+                            finding.withExperiment(witness),
+                            firstSeenAt,
+                            explanation,
+                            false,
+                            false,
+                            inheritedIds,
+                            null,
+                            settings,
+                            List.of()));
+            return withOtherScopes(Stream.concat(otherScopes.stream(), scopes).toList());
         }
 
         /** Returns this change and its {@code otherScopes}, each without any. */
@@ -300,7 +316,9 @@ public record Comparison(
         }
         if (!changesById.isEmpty()) {
             RunSettings settings = RunSettings.read(baseline.readManifest());
-            changesById.replaceAll((id, change) -> change.withSettings(settings));
+            PinEvidence evidence = PinEvidence.read(baseline);
+            changesById.replaceAll(
+                    (id, change) -> change.withSettings(settings).withWitnesses(evidence.listWitnesses(id)));
         }
         return createPending(
                 baseline.getPath().toString(),
@@ -336,9 +354,7 @@ public record Comparison(
     }
 
     private static Optional<Comparison> readFile(CampaignDirectory directory) {
-        return Optional.of(directory.getPath().resolve(FILE_NAME))
-                .filter(Files::exists)
-                .map(path -> VersionedJson.readDocument(path, Comparison.class));
+        return directory.findComparisonFile().map(path -> VersionedJson.readDocument(path, Comparison.class));
     }
 
     /** Returns the finding whose id starts with {@code id}, among the campaign's and those that reruns showed on its target. */

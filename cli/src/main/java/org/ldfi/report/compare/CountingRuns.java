@@ -52,7 +52,7 @@ final class CountingRuns {
         return Symptoms.Run.of(toStoredExperiment(experiment), maskReason(experiment, reason));
     }
 
-    private Symptoms.StoredExperiment toStoredExperiment(Experiment experiment) {
+    Symptoms.StoredExperiment toStoredExperiment(Experiment experiment) {
         return new Symptoms.StoredExperiment(
                 experiment.seed(), requestKeys.computeKey(experiment.request()), experiment.faults());
     }

@@ -102,9 +102,14 @@ public final class FindingJudge {
                     Stream.concat(own.stream(), completions.stream()).toList();
             decision = compareProfiles(finding, new Reference(completed, renamed, isFailing, set -> true));
         }
-        if (decision.witness() != null) {
-            evidence.witnesses().put(finding.id(), decision.witness());
+        if (!finding.runsOnRealServices()) {
+            runs.collectAnswers(decision.witnesses());
         }
+        decision.witnesses()
+                .forEach(witness -> evidence.putWitness(
+                        finding.id(),
+                        witness,
+                        runs.listReasons(witness).stream().findFirst().orElse("")));
         return decision;
     }
 
@@ -195,11 +200,13 @@ public final class FindingJudge {
             decision = decision.combineWith(SymptomComparer.toDecision(profiles.getLinks()
                     .findChangedLink(profiles.createProfile(finding).sets(), matches)));
         }
-        Experiment witness = evidence.witnesses().get(finding.id());
-        if (reference.isPin() && witness != null && decision.isCovered()) {
-            decision = sets.compareWitness(witness);
-            if (decision.isCovered() && sets.isInScope(witness)) {
-                evidence.witnesses().remove(finding.id());
+        if (reference.isPin() && decision.isCovered()) {
+            for (Experiment witness : evidence.listWitnesses(finding.id())) {
+                Decision rerun = sets.compareWitness(witness);
+                if (rerun.isCovered() && sets.isInScope(witness)) {
+                    evidence.removeWitness(finding.id(), witness);
+                }
+                decision = decision.combineWith(rerun);
             }
         }
         return decision;

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultSet;
@@ -87,14 +88,19 @@ final class SetComparer {
         FindingSets setsOfKnownRequests = isEverySetCompared
                 ? newSets
                 : selectSets(source.listSeeds(), knownIndexes).subtractSets(knownSets);
-        Optional<FaultSet> excess = uncoveredSets.stream()
-                .filter(set -> coverage.countFaults(set) < minSize)
-                .findFirst()
-                .or(() -> setsOfKnownRequests.findUncoveredSet(knownSets, keyFunction, isCompared))
-                .or(() -> findUncoveredAttempts(source, isCompared));
+        List<FaultSet> excessSets = Stream.concat(
+                        uncoveredSets.stream().filter(set -> coverage.countFaults(set) < minSize),
+                        listUncoveredSets(setsOfKnownRequests, isCompared).stream())
+                .distinct()
+                .toList();
+        Optional<Decision> excess = (excessSets.isEmpty()
+                        ? findUncoveredAttempts(source, isCompared).stream()
+                        : excessSets.stream())
+                .map(set -> decideUncoveredSet(
+                        source, profiles.findExperiment(finding, set, source.listSeeds(), knownIndexes)))
+                .reduce(Decision::combineWith);
         if (excess.isPresent()) {
-            return decideUncoveredSet(
-                    source, profiles.findExperiment(finding, excess.get(), source.listSeeds(), knownIndexes));
+            return excess.get();
         }
         Decision decision = compareCounts(source, setsOfKnownRequests, isCompared, knownIndexes);
         if (!isEverySetCompared && (reference.isPin() || profiles.getFacts().isEmulated())) {
@@ -161,10 +167,8 @@ final class SetComparer {
             return Decision.ofMissingProof(
                     "it also fails under " + set + ", and the pinned campaign did not search all sets of that size");
         }
-        return new Decision(
-                Decision.Kind.EXCEEDS,
-                set.size() == 0 ? "it now fails without a fault" : "it now also fails under " + set,
-                experiment);
+        return Decision.ofExcess(
+                set.size() == 0 ? "it now fails without a fault" : "it now also fails under " + set, experiment);
     }
 
     /** No known run has one of the new sets, so such a set of a known request must have the counts of some known run. */
@@ -215,13 +219,21 @@ final class SetComparer {
 
     /** Decides an experiment that has exceeded the pin on an earlier night. It does so until it stops failing, or is pinned. */
     Decision compareWitness(Experiment witness) {
-        if (isCovered(witness.faults()) || !isInScope(witness)) {
+        boolean isCovered = isCovered(witness.faults());
+        if ((isCovered && knownReasons.isEmpty()) || !isInScope(witness)) {
             return Decision.COVERED;
         }
         String clause = "it still fails the request " + SymptomText.maskCredentials(witness.request())
                 + " of an earlier night under " + witness.faults();
         return runs.checkMinimalSet(finding, witness)
-                .map(isMinimal -> isMinimal ? new Decision(Decision.Kind.EXCEEDS, clause, witness) : Decision.COVERED)
+                .map(isMinimal -> isMinimal
+                                && !(isCovered
+                                        && symptomComparer
+                                                .compareRuns(List.of(witness), knownReasons)
+                                                .isCovered())
+                        ? Decision.ofExcess(
+                                clause + (isCovered ? ", with a count that no pinned run has" : ""), witness)
+                        : Decision.COVERED)
                 .orElseGet(() -> createMissingAnswer(witness));
     }
 

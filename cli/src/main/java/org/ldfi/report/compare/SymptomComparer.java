@@ -258,22 +258,26 @@ final class SymptomComparer {
     Decision compareRuns(List<Experiment> candidates, List<String> storedReasons) {
         List<String> knownReasons =
                 storedReasons.stream().distinct().map(this::restoreReason).toList();
-        Optional<String> excess = Optional.empty();
+        Decision decision = Decision.COVERED;
         for (Experiment candidate : candidates) {
             Optional<String> reason = runs.listReasons(candidate).stream()
                     .filter(text -> knownReasons.stream().anyMatch(known -> SymptomText.hasSameTemplate(known, text)))
                     .findFirst();
             if (reason.isPresent()) {
-                excess = findOtherCount(knownReasons, reason.get())
-                        .filter(clause -> isRepeatable(candidate, reason.get(), knownReasons));
-                if (excess.isEmpty()) {
-                    return Decision.COVERED;
+                decision = findOtherCount(knownReasons, reason.get())
+                        .filter(clause -> isRepeatable(candidate, reason.get(), knownReasons))
+                        .map(clause -> Decision.ofExcess(clause, candidate))
+                        .orElse(Decision.COVERED);
+                if (decision.isCovered()) {
+                    return decision;
                 }
             } else if (candidates.size() == 1 && !finding.runsOnRealServices()) {
-                excess = findOtherClause(knownReasons, runs.listReasons(candidate));
+                decision = findOtherClause(knownReasons, runs.listReasons(candidate))
+                        .map(clause -> Decision.ofExcess(clause, candidate))
+                        .orElse(Decision.COVERED);
             }
         }
-        return toDecision(excess);
+        return decision;
     }
 
     /** A reason has one clause for each failed check. Returns a clause on one of {@code reasons} whose count no known clause has. */

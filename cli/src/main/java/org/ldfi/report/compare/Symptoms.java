@@ -125,6 +125,11 @@ public record Symptoms(
         return new Symptoms(example, runs, calls, faultedCalls, partialRequestKeys, newRuns);
     }
 
+    Symptoms withRun(Run run) {
+        List<Run> newRuns = Stream.concat(runs.stream(), Stream.of(run)).toList();
+        return new Symptoms(example, newRuns, calls, faultedCalls, partialRequestKeys, untracedRuns);
+    }
+
     Stream<Run> streamRuns() {
         return Stream.concat(Stream.of(example), runs.stream()).distinct();
     }

@@ -107,6 +107,19 @@ public final class CampaignDirectory {
         return hasResult() && readResult().stopReason() == StopReason.COMPLETE;
     }
 
+    /** Returns {@code comparison.json} if there is one. A result whose inherited findings are lost must not pass. */
+    public Optional<Path> findComparisonFile() {
+        Path file = path.resolve(COMPARISON_FILE);
+        if (Files.exists(file)) {
+            return Optional.of(file);
+        }
+        if (hasResult() && ChecksumFile.requiresComparison(path)) {
+            throw new InputException(file + ": the file with the baseline's findings is missing; restore it, or delete "
+                    + RESULT_FILE + " and repeat the 'ldfi run' command");
+        }
+        return Optional.empty();
+    }
+
     /** Returns the run that has begun and has not written its result, if there is one. */
     public Optional<UnfinishedRun> findUnfinishedRun() {
         return UnfinishedRun.find(path);

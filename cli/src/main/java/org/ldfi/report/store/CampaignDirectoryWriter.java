@@ -153,7 +153,10 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
     public void attachStoredDocuments() {
         Map<String, JsonNode> documents =
                 getDirectory().findUnfinishedRun().map(UnfinishedRun::documents).orElse(Map.of());
-        Stream.of(CampaignDirectory.ACCEPTANCES_FILE, CampaignDirectory.COMPARISON_FILE)
+        Stream.of(
+                        CampaignDirectory.ACCEPTANCES_FILE,
+                        CampaignDirectory.COMPARISON_FILE,
+                        CampaignDirectory.PIN_EVIDENCE_FILE)
                 .filter(documents::containsKey)
                 .forEach(name -> attachDocument(name, Objects.requireNonNull(documents.get(name))));
     }
@@ -238,7 +241,8 @@ public final class CampaignDirectoryWriter implements AutoCloseable {
                 staging,
                 Stream.concat(files.stream(), Stream.of(manifestFile))
                         .distinct()
-                        .toList());
+                        .toList(),
+                attachedDocuments.containsKey(CampaignDirectory.COMPARISON_FILE));
         files.add(staging.resolve(CampaignDirectory.CHECKSUMS_FILE));
         return files;
     }

@@ -3,6 +3,7 @@ package org.ldfi.report.store;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -16,14 +17,21 @@ import org.ldfi.model.InputException;
  * The content of {@code checksums.json}. Without it, a list that a failed copy has truncated would look complete.
  *
  * @param crc32c the checksum of each file, in hexadecimal, by file name
+ * @param hasComparison whether the result was stored with the open findings of a baseline. The reports rewrite that file
  */
-record ChecksumFile(Map<String, String> crc32c) {
+record ChecksumFile(Map<String, String> crc32c, @OptionalKey boolean hasComparison) {
     private static final String FILE_NAME = CampaignDirectory.CHECKSUMS_FILE;
 
-    static void writeChecksums(Path directory, List<Path> files) {
+    static void writeChecksums(Path directory, List<Path> files, boolean hasComparison) {
         Map<String, String> checksums = new TreeMap<>();
         files.forEach(file -> checksums.put(file.getFileName().toString(), computeChecksum(file)));
-        VersionedJson.writeDocument(directory.resolve(FILE_NAME), new ChecksumFile(checksums));
+        VersionedJson.writeDocument(directory.resolve(FILE_NAME), new ChecksumFile(checksums, hasComparison));
+    }
+
+    static boolean requiresComparison(Path directory) {
+        Path file = directory.resolve(FILE_NAME);
+        return Files.exists(file)
+                && VersionedJson.readDocument(file, ChecksumFile.class).hasComparison();
     }
 
     static boolean containsFile(Path directory, String name) {

@@ -52,6 +52,24 @@ public record FindingRecord(
         return evidenceDigest.equals(StoreJson.REAL_SERVICES_DIGEST);
     }
 
+    /** Returns this record for another failing experiment of its cause. Its reason and its digest stay. */
+    public FindingRecord withExperiment(Experiment experiment) {
+        return new FindingRecord(
+                id,
+                kind,
+                reason,
+                cause,
+                experiment.faults(),
+                experiment.seed(),
+                experiment.request(),
+                0,
+                1,
+                1,
+                requestShare,
+                evidenceDigest,
+                replay);
+    }
+
     public Experiment toExperiment() {
         return new Experiment(seed, request, faults);
     }

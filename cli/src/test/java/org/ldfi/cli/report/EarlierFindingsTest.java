@@ -97,6 +97,26 @@ class EarlierFindingsTest {
     }
 
     @Test
+    void nightThatHasLostItsComparisonIsRefused() throws IOException {
+        Run tuesday = runSmallerNight("tuesday", campaigns.runMesh("monday", MESH, "--max-faults", 2));
+        Files.delete(tuesday.path().resolve(Comparison.FILE_NAME));
+
+        execute("report", tuesday.path()).assertRefused("comparison.json");
+        runSmallerNight("wednesday", tuesday).invocation().assertRefused("comparison.json");
+        Files.delete(tuesday.path().resolve("result.json"));
+        campaigns
+                .runMesh(
+                        "tuesday",
+                        MESH,
+                        "--max-faults",
+                        1,
+                        "--baseline",
+                        campaigns.root().resolve("monday"))
+                .invocation()
+                .assertExitCode(ExitCode.FINDINGS);
+    }
+
+    @Test
     void baselineThatLinksToTheOutputDirectoryIsRefused() throws IOException {
         Run monday = campaigns.runMesh("monday", MESH);
         Path link = Files.createSymbolicLink(campaigns.root().resolve("latest"), monday.path());
