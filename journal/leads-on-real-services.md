@@ -9,8 +9,5 @@
 | A background message during the first check makes it count as proxied. | Reproduced and [fixed](bugs/late-work-like-the-check.md). |
 | A database job at each full minute is taken for late work. | Reproduced and [fixed](bugs/job-with-a-period-above-the-window.md). |
 | A check without `${run_id}` is not repeated after later requests. | True. The verdict now says so (`unkeyed-check`). |
-| A late TCP reply cannot be injected. | True, by reading: TCP services get no `delay-response`, as docs/fault-kinds.md says. It would be a new kind of fault, and was not built. |
+| A late TCP reply cannot be injected. | True, by reading: TCP services get no `delay-response`, as docs/fault-kinds.md says. It would be a new kind of fault, and was not built (`ProxyKnownIssuesTest.commandOffersAReplyAfterTheTimeoutOfItsCaller` is the expected failure). |
 | Under load, a closed connection never counts. | True, by reading, and kept. It needs a stall of ldfi in every run, and gives a flaky set. Counting such runs would give a false finding where the stall closes the connection. |
-
-A retry budget that is renewed every second, behind two replicas, makes a correct system flaky (`RecoverySimulationTest.aRetryBudgetThatIsRenewedEverySecondPasses`). The repeats spend it, and
-their control in `PhaseRunner` does not. Treating each omitted retry there as void would let a rare failure that was seen pass with a warning, so it stays open.

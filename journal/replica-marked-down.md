@@ -25,8 +25,7 @@ requests with no delay before them. If that fails in the same way within 1.25 ti
 a breaker that never closes in three of three simulated systems. A [survey of the later failures](bugs/rare-failure-taken-for-retry-budget.md) has replaced that control.
 
 If each request needs `reset`, the delayed request is followed by separate runs, between which the instance is up for the check and that command. Running `reset` under the crash would fail wherever it needs that instance.
-A caller that marks the instance up within that time still hides a rare failure. Without `${run_id}`, only the last repeat is checked (`aRareViolationAfterAMarkDownIsFoundWithoutARunId` is the expected failure).
-Checking all of them would fail every check that compares the response with the latest state, and the controls that excuse it would cost an estimated five windows for each crash.
+A caller that marks the instance up within that time still hides a rare failure. Without `${run_id}`, each repeat is [checked before the next](bugs/unkeyed-check-of-repeats.md).
 
 With one copy, the crash of an instance now costs nine windows instead of six. With several, the corrected tutorial took 184 s while the repeats followed the other windows, so they now run beside them: 143 s. Both are single runs under load; on five otherwise idle cores it took 126 s.
 Its critical path is the baseline's window, and the two of a delayed request, at 35 s each.

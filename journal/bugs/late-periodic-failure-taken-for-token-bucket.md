@@ -7,9 +7,16 @@
 - **Tests.** `RecoverySimulationTest.aPeriodicFailureThatBeginsLateIsNoRetryBudget` (four of four cases were false passes), and `aSmallTokenBucketPasses` for the correct twin.
 - **Cost.** Only for an ambiguous survey: one window and up to 58 requests.
 
+## A short period, or a much later start
+
+Those still met the older rule, that failures are much more frequent once they have begun. The first guess was that a budget of one retry per minute gives the same sequence, so that no rule could
+tell them apart. That holds only behind as many replicas as the period. A budget that stays spent fails every request that goes to the crashed replica; if fewer fail, something renews it or the balancer has weights.
+
+- **Fix.** Such a survey is ambiguous too. If requests do not renew the retries, 65 s of idle time and another series follow.
+- **Tests.** `aFailureWithAPeriodOfThreeThatBeginsLateIsNoRetryBudget`, and `aPeriodicFailureThatBeginsMuchLaterIsNoRetryBudget` (four of four cases were false passes).
+  `RetryBudgetSimulationTest.aRetryBudgetBehindAWeightedBalancerPasses` has the correct twins.
+- **Cost.** One window for a budget that is being renewed. A defect, or a budget that only time renews, takes 65 s and another window.
+
 ## What remains
 
-A period of three that begins late still passes (`aFailureWithAPeriodOfThreeThatBeginsLateIsNoRetryBudget` is the expected failure). It meets the older rule, that failures are much more frequent once they have begun.
-A budget of one retry per minute behind three replicas gives the same sequence, and requests do not refill it. Waiting for its renewal was considered but not tried: the next streak then depends on the balancer's position.
-
-A defect whose counter restarts with each outage still looks like a bucket. A budget that only time renews gets a finding if its survey is ambiguous and a window does not renew it. Neither case was run.
+A late failure whose period is at most the number of replicas has the record of a spent budget, and passes with a warning. So does a defect whose counter restarts with each outage. Neither case was run.

@@ -23,10 +23,9 @@
 A tester showed that a bucket of two tokens, to which each request adds a part of one, then got a false finding: it fails only a little more often once it is empty. A series now also counts as a budget
 if no later streak of passes is as long as the first (`aSmallTokenBucketPasses`). A periodic failure never meets that, and in the model below it adds at most 0.4 points to the misses.
 
-Behind a random balancer such a bucket can still be flaky or a false finding (`aSmallTokenBucketBehindARandomBalancerPasses` is the expected failure). Refilling it by requests without faults would
-also end a mark-down, and so excuse the defect above.
+A random balancer, or a budget that is renewed every second, [needed more](retry-budget-taken-for-defect.md).
 
 ## What remains
 
-In a model of the rule with 40,000 series for each rate, a random failure in 10%, 20% or 33% of the requests still looks like a budget in 6%, 6% and 8% of the cases. A failure that begins only after several faulted requests, omits the
-retry, and then recurs in every few requests has the record of a token bucket, and passes with a warning.
+In a model of the rule with 40,000 series for each rate, a random failure in 10%, 20% or 33% of the requests looked like a budget in 6%, 6% and 8% of the cases. Most of those must now also
+[show a renewal](late-periodic-failure-taken-for-token-bucket.md); the model was not run again.

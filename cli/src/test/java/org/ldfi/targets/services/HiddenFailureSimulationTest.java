@@ -14,8 +14,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Fault;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.services.SimulatedCampaign.CampaignResult;
 
@@ -115,6 +115,38 @@ class HiddenFailureSimulationTest extends SimulationTestBase {
         assertThat(result.gapMessages()).isEmpty();
     }
 
+    /** Each failed fallback fails the response, and leaks one of five connections for {@code leakSeconds}. */
+    @ParameterizedTest
+    @CsvSource({"9999, true", "60, false"})
+    void aLeakUnderSeveralFaultsOfAFailingSetIsPartOfItsReason(int leakSeconds, boolean hasOutage)
+            throws TargetException {
+        SimulatedSystem system = new SimulatedSystem(SPEC, directory);
+        system.frontFactory = (owner, unused) -> new SimulatedFront(system, SPEC) {
+            private int leakCount;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                if (leakCount == 5) {
+                    return RecoveringFront.UNAVAILABLE;
+                }
+                if (system.sendCall("store.0", "/item", context) == OK
+                        || system.sendCall("backup.0", "/item", context) == OK) {
+                    return OK;
+                }
+                leakCount++;
+                scheduleTask(Duration.ofSeconds(leakSeconds), () -> leakCount--);
+                return ERROR;
+            }
+        };
+        FaultSet faults = FaultSet.EMPTY.with(STORE_ERROR).with(Fault.parse("error:backup.get.item@1"));
+
+        String reason = SimulatedCampaign.judgeFaultSet(SPEC.formatServicesFile(), system, directory, faults)
+                .reason();
+
+        assertThat(reason).contains("status 500");
+        assertThat(reason.contains("a later request")).as(reason).isEqualTo(hasOutage);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aQuotaIsNoLeakUnderTheFaultsOfAFailingSet(boolean exits) throws TargetException {
@@ -146,9 +178,8 @@ class HiddenFailureSimulationTest extends SimulationTestBase {
         assertFinding(result, STORE_CRASH, isDefective);
     }
 
-    /** Only the check after the last of the repeated requests runs, and the next request has overwritten the state. */
+    /** The next request overwrites the state that the check reads. */
     @Test
-    @ExpectedFailure
     void aRareViolationAfterAMarkDownIsFoundWithoutARunId() throws TargetException {
         SimulatedSystem system = new SimulatedSystem(SPEC, directory);
         system.frontFactory = (owner, unused) -> new MarkDownFront(system, SPEC) {
@@ -397,7 +428,6 @@ class HiddenFailureSimulationTest extends SimulationTestBase {
 
     /** The control charges each request that the open breaker has rejected, and so evicts the record of the last run of its burst. */
     @Test
-    @ExpectedFailure
     void anEvictionInTheControlDoesNotExcuseADoubleChargeOfARejectedOrder() throws TargetException {
         assertFinding(runDoubleChargeCampaign(14, true, true), STORE_ERROR, true);
     }
@@ -501,11 +531,30 @@ class HiddenFailureSimulationTest extends SimulationTestBase {
         assertFinding(runLaterViolation(Duration.ofMillis(500), isDefective), STORE_ERROR, isDefective);
     }
 
-    /** No window follows the requests that test a recovery. */
     @Test
-    @ExpectedFailure
     void aViolationLongAfterTheCheckOfALaterRequestIsFound() throws TargetException {
         assertFinding(runLaterViolation(WINDOW.dividedBy(2), true), STORE_ERROR, true);
+    }
+
+    /** The first order after the store has been killed becomes inconsistent half a window later. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", RESET})
+    void aLateViolationOfTheRequestAfterARestartIsFound(String settings) throws TargetException {
+        CampaignResult result = runCampaign(SPEC, settings, system -> new SimulatedFront(system, SPEC) {
+            private int killCount = system.storeKillCount;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                if (killCount != system.storeKillCount) {
+                    killCount = system.storeKillCount;
+                    scheduleTask(WINDOW.dividedBy(2), () -> corruptedOrders.add(orderId));
+                }
+                system.sendCall("store.0", "/item", context);
+                return OK;
+            }
+        });
+
+        assertFinding(result, STORE_CRASH, true);
     }
 
     /** The first successful order after an error becomes inconsistent after {@code delay}, without any call. */

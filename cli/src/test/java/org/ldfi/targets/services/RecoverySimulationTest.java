@@ -20,7 +20,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Fault;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.services.RecoveringFront.Defect;
@@ -252,11 +251,20 @@ class RecoverySimulationTest extends SimulationTestBase {
         assertThat(result.failuresByFault()).containsKey(Fault.parse("crash:store.0"));
     }
 
-    /** A budget of one retry per minute behind three replicas gives the same sequence, and requests without faults do not refill it. */
+    /** Behind two replicas, a budget that stays spent would fail more requests. */
     @Test
-    @ExpectedFailure
     void aFailureWithAPeriodOfThreeThatBeginsLateIsNoRetryBudget() throws TargetException {
         aPeriodicFailureThatBeginsLateIsNoRetryBudget(2, 3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2, 6", "1, 3, 10", "2, 3, 8", "2, 5, 15"})
+    void aPeriodicFailureThatBeginsMuchLaterIsNoRetryBudget(int replicaCount, int period, int firstNumber)
+            throws TargetException {
+        CampaignResult result = runMarkDownCampaign(
+                replicaCount, 2, number -> number >= firstNumber && (number - firstNumber) % period == 0);
+
+        assertThat(result.failuresByFault()).containsKey(Fault.parse("crash:store.0"));
     }
 
     @Test
@@ -296,6 +304,8 @@ class RecoverySimulationTest extends SimulationTestBase {
         "2, 1, 60000, 2, false",
         "2, 3, 60000, 2, true",
         "2, 3, 5000, 10, false",
+        "2, 3, 500, 2, false",
+        "2, 9, 1000, 2, false",
         "2, 10, 60000, 35, false"
     })
     void aSpentRetryBudgetPasses(int replicaCount, int retryLimit, int renewalMs, int windowSeconds, boolean hasBreaker)
@@ -338,7 +348,6 @@ class RecoverySimulationTest extends SimulationTestBase {
 
     /** The few passes before the first failure often look like chance. */
     @Test
-    @ExpectedFailure
     void aSmallTokenBucketBehindARandomBalancerPasses() throws TargetException {
         assertPass(runBucketCampaign(30, true));
     }
@@ -365,9 +374,8 @@ class RecoverySimulationTest extends SimulationTestBase {
         });
     }
 
-    /** The repeats spend the budget, but their control meets the crashed replica less often, and so leaves their failure unexplained. */
+    /** The repeats spend the budget, but a control with requests without faults between its runs does not. */
     @Test
-    @ExpectedFailure
     void aRetryBudgetThatIsRenewedEverySecondPasses() throws TargetException {
         aSpentRetryBudgetPasses(2, 3, 1000, 10, false);
     }

@@ -69,6 +69,19 @@ final class SimulatedCampaign {
         }
     }
 
+    /** Judges {@code faults} together, after the request without faults. */
+    static Judgement judgeFaultSet(String servicesText, SimulatedSystem system, Path directory, FaultSet faults)
+            throws TargetException {
+        try (ServiceEnvironment environment =
+                new ServiceEnvironment(ServicesReader.parse(servicesText, "services.yaml", directory), system)) {
+            HttpTarget target = new HttpTarget(environment);
+            listPoints(target);
+            Experiment experiment = new Experiment(1, Request.EMPTY, faults);
+            return EvidenceChecker.checkEvidence(experiment, target.run(experiment))
+                    .judgement();
+        }
+    }
+
     private static Set<Fault> listPoints(HttpTarget target) throws TargetException {
         Experiment experiment = new Experiment(1, Request.EMPTY, FaultSet.EMPTY);
         Evidence evidence = target.run(experiment);

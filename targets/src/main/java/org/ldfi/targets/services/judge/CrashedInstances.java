@@ -50,10 +50,6 @@ final class CrashedInstances {
                 && !watch.attempt().environment().file.timing().lateWindow().isZero();
     }
 
-    boolean hasAwaitedWindow() {
-        return hasAwaitedWindow;
-    }
-
     /** Returns the instances that {@code run} has crashed and that can restart alone. */
     List<Instance> listInstances(Observation run) {
         Set<String> names = run.findDownInstances();
@@ -89,13 +85,12 @@ final class CrashedInstances {
     }
 
     /**
-     * Returns the run of {@code result} with the exit or the failed request that follows the restart, or null. A failure of its check awaits
-     * {@link #confirmViolation}. The calls of the recovery belong to no request, and are disregarded.
+     * Returns the failed request that follows the restart, or null. A failure of the check of {@code result} awaits {@link #confirmViolation}. The
+     * calls of the recovery belong to no request, and are disregarded.
      */
     @Nullable
     Observation findFailureAfterRestart(SandboxDriver driver, RunResult result)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        ServiceEnvironment environment = watch.attempt().environment();
         if (checksBeforeRequests()) {
             recordViolation(result);
         }
@@ -103,20 +98,18 @@ final class CrashedInstances {
         if (laterRun == null && !checksBeforeRequests()) {
             recordViolation(result);
         }
-        if (laterRun == null && needsWindow(watch)) {
-            hasAwaitedWindow = true;
-            watch.attempt().awaitTime(environment.file.timing().lateWindow());
-            Failure exit = environment.executor.findUntracedFailure(lease, null, List.of());
-            if (exit != null) {
-                return result.run().withFailure(exit);
-            }
-            if (!checksBeforeRequests()) {
-                recordViolation(result);
-            }
-            laterRun = driver.findFailureAfterRestart();
+        return laterRun;
+    }
+
+    /** As {@link #findFailureAfterRestart}, at the end of the window that has followed it. */
+    @Nullable
+    Observation findFailureAfterWindow(SandboxDriver driver, RunResult result)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        hasAwaitedWindow = true;
+        if (!checksBeforeRequests()) {
+            recordViolation(result);
         }
-        laterRun = laterRun == null ? driver.findLastingFallback() : laterRun;
-        return laterRun == null ? null : result.run().withLaterFailure(laterRun);
+        return driver.findFailureAfterRestart();
     }
 
     private void recordViolation(RunResult result) throws IOException, InterruptedException {

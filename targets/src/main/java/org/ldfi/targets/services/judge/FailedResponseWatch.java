@@ -252,7 +252,9 @@ record FailedResponseWatch(
     private Step createFailingStep(RunMode mode) {
         return new Step.Send(
                 attempt.experiment().faults(),
-                mode == RunMode.JUDGED || mode.keepsHungConnections() ? RunMode.PROBING : mode);
+                mode == RunMode.JUDGED || mode == RunMode.FOLLOWED || mode.keepsHungConnections()
+                        ? RunMode.PROBING
+                        : mode);
     }
 
     /** Runs the experiment on a new system, and its check after the window, whatever fails before. The check may need an instance that exits. */

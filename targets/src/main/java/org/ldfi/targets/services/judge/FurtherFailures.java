@@ -52,17 +52,14 @@ record FurtherFailures(ExperimentAttempt attempt, ScenarioExecutor executor, Lea
                 .reason();
     }
 
-    /**
-     * Repeats a single fault for up to one window, and returns {@code run} with the exit or the lasting outage that follows; or null. The faults of a
-     * larger set have each had their burst.
-     */
+    /** Repeats the faults for up to one window, and returns {@code run} with the exit or the lasting outage that follows; or null. */
     @Nullable
     Observation findFailureAfterBurst(Observation run)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         ServiceEnvironment environment = attempt.environment();
         SandboxDriver driver = executor.getDriver();
         FaultSet faults = attempt.experiment().faults();
-        if (faults.size() != 1 || environment.file.repeatCount() == 1 || !driver.hasRestartableState()) {
+        if (environment.file.repeatCount() == 1 || !driver.hasRestartableState()) {
             return null;
         }
         long endNanos = environment.clock.getNanos()

@@ -148,8 +148,14 @@ final class LateWorkWatch {
         List<QuiescenceCheck> restarts = recoveries.stream()
                 .filter(watch -> environment.pool.countUsableCopies() > 1 && CrashedInstances.needsWindow(watch))
                 .toList();
+        // This one would also show the late work of the run itself, which the plain watches report.
+        List<QuiescenceCheck> followed = recoveries.stream()
+                .filter(watch -> watch.mode() == RunMode.FOLLOWED)
+                .toList();
         LateFailure unrecovered = chooseFailure(
-                performWatches(attempt, removeWatches(recoveries, restarts)), RunMode.UNREPAIRED, RunMode.BURST);
+                performWatches(attempt, removeWatches(removeWatches(recoveries, restarts), followed)),
+                RunMode.UNREPAIRED,
+                RunMode.BURST);
         if (environment.file.timing().lateWindow().isZero()
                 || (unrecovered != null && unrecovered.decision().isFailure())) {
             return unrecovered;
@@ -169,7 +175,8 @@ final class LateWorkWatch {
         // These take up to two windows. With one copy or shared windows they would delay the others, so they follow a
         // pass.
         List<QuiescenceCheck> earlyWatches = environment.pool.countUsableCopies() > 1 && !environment.file.isStateless()
-                ? listEarlyWatches(attempt, plainWatches, isFirstHolder)
+                ? Stream.concat(listEarlyWatches(attempt, plainWatches, isFirstHolder).stream(), followed.stream())
+                        .toList()
                 : List.of();
         List<LateFailure> failures = performWatches(
                 attempt,
@@ -205,7 +212,10 @@ final class LateWorkWatch {
             environment.notices.add("[" + attempt.experiment().faults()
                     + "] failed for a request that was sent once its faults had lasted for late_window_ms");
         }
-        return Stream.of(lasting, late, unrecovered, restarted)
+        if (lasting == null && late == null) {
+            failures.addAll(performWatches(attempt, removeWatches(followed, earlyWatches)));
+        }
+        return Stream.of(lasting, late, unrecovered, restarted, chooseFailure(failures, RunMode.FOLLOWED))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);

@@ -15,6 +15,7 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.services.checker.Decision;
 import org.ldfi.targets.services.checker.RepeatPolicy;
+import org.ldfi.targets.services.checker.RetryBudgets;
 import org.ldfi.targets.services.checker.RunClassifier;
 import org.ldfi.targets.services.checker.RunClassifier.DiscardReason;
 import org.ldfi.targets.services.checker.RunClassifier.Sample;
@@ -329,6 +330,13 @@ final class PhaseRunner {
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         Event failure = executor.executeSteps(new Step.Restart(true), new Step.Repeat(runCount, experimentStep))
                 .failureEvent();
+        if (failure == null && hasOmittedCall(failedRun)) {
+            // The requests without faults between those runs may have renewed a budget.
+            Step run = new Step.Send(attempt.experiment().faults(), RunMode.JUDGED);
+            failure = executor.executeSteps(new Step.Restart(true), new Step.Repeat(RetryBudgets.SURVEY_RUN_COUNT, run))
+                    .failureEvent();
+            failure = failure != null && hasOmittedCall(failure.run()) ? failure : null;
+        }
         if (failure != null
                 && (!lease.sandbox().isHealthy()
                         || !failure.getFailure().isFinal()
@@ -339,6 +347,11 @@ final class PhaseRunner {
             accumulator.acceptFailure(phase, failure.run().maskVaryingIds(failedRun));
         }
         return failure != null;
+    }
+
+    private boolean hasOmittedCall(Observation failedRun) {
+        return RetryBudgets.hasOmittedCall(
+                failedRun, verifiedPasses.stream().map(Sample::run).toList(), baseline);
     }
 
     /**

@@ -15,7 +15,7 @@ import org.ldfi.targets.services.scenario.Step;
  *
  * @param passes the runs of the attempt that have passed in {@code phase}
  * @param mode {@link RunMode#HELD} or {@link RunMode#DELAYED} if a window in which the faults last precedes that window.
- *     The modes of a {@link RecoveryCheck} are followed by no window
+ *     A {@link RecoveryCheck} decides itself whether a window follows
  */
 record QuiescenceCheck(
         ExperimentAttempt attempt, Baseline baseline, int phase, List<Observation> passes, RunMode mode) {

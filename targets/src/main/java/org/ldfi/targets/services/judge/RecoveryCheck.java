@@ -2,7 +2,6 @@ package org.ldfi.targets.services.judge;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -13,23 +12,22 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
-import org.ldfi.model.FaultSet;
 import org.ldfi.model.ScopeLimit;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.coverage.GapKind;
-import org.ldfi.targets.services.checker.RepeatPolicy;
 import org.ldfi.targets.services.checker.RetryBudgets;
 import org.ldfi.targets.services.history.Call;
 import org.ldfi.targets.services.history.Failure;
 import org.ldfi.targets.services.history.FailureKind;
 import org.ldfi.targets.services.history.Observation;
+import org.ldfi.targets.services.judge.SeriesRunner.Series;
 import org.ldfi.targets.services.process.Deployment.Instance;
 import org.ldfi.targets.services.process.ExclusiveLeaseRequiredException;
 import org.ldfi.targets.services.process.SandboxPool.Lease;
 import org.ldfi.targets.services.profile.ProfileFact;
+import org.ldfi.targets.services.run.CheckRunner.Check;
 import org.ldfi.targets.services.run.ExperimentAttempt;
 import org.ldfi.targets.services.run.RunMode;
 import org.ldfi.targets.services.run.RunResult;
@@ -46,10 +44,6 @@ final class RecoveryCheck {
     static final String SEVERAL_REQUESTS_NOTICE =
             "some fault sets fail only once their faults have hit several requests to the same processes";
 
-    /** Allows a whole burst for a call with a timeout of 5 s. */
-    private static final Duration BURST_TIME_LIMIT = Duration.ofMinutes(3);
-    /** Exceeds the usual thresholds of breakers that count consecutive failures. */
-    private static final int MIN_QUICK_BURST_LENGTH = 10;
     /** A budget or a state that time renews lasts for a slightly varying number of requests. */
     private static final double MAX_COUNT_RATIO = 1.25;
 
@@ -60,20 +54,10 @@ final class RecoveryCheck {
     private final Set<UUID> gapIds;
     private final ScenarioExecutor executor;
     private final SandboxDriver driver;
+    private final SeriesRunner runner;
     private boolean isIsolated;
     /** Whether idle time has preceded the failure, so that its control must last as long. */
     private boolean hasAwaitedFailure;
-
-    /** Consecutive runs, of which only the last may have failed. The {@code endTimes} count from {@code startNanos}. */
-    private record Series(List<RunResult> results, long startNanos, List<Duration> endTimes) {
-        List<Observation> listRuns() {
-            return results.stream().map(RunResult::run).toList();
-        }
-
-        Observation getLastRun() {
-            return results.get(results.size() - 1).run();
-        }
-    }
 
     /**
      * The {@code run} of a series with a failure that came in it or after it.
@@ -115,10 +99,11 @@ final class RecoveryCheck {
         this.gapIds = gapIds;
         this.executor = new ScenarioExecutor(attempt, watch.baseline(), lease);
         this.driver = executor.getDriver();
+        this.runner = new SeriesRunner(watch, lease, executor);
     }
 
     static boolean accepts(RunMode mode) {
-        return mode.repeatsRequest() || mode.keepsHungConnections();
+        return mode.repeatsRequest() || mode.keepsHungConnections() || mode == RunMode.FOLLOWED;
     }
 
     /** Returns whether the runs with faults had a new system to themselves. Only then has a failure had its control. */
@@ -145,7 +130,7 @@ final class RecoveryCheck {
 
     private QuiescenceResult judgeSeries(boolean isWholeSystem)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        Series series = sendSeries(isWholeSystem, null);
+        Series series = runner.sendSeries(isWholeSystem, null);
         isIsolated = driver.isIsolated();
         hasAwaitedFailure = false;
         Observation lastRun = series.getLastRun();
@@ -169,10 +154,7 @@ final class RecoveryCheck {
         }
         FailedRun failure;
         if (!restarted.isEmpty()) {
-            Observation failedRun =
-                    crashed.findFailureAfterRestart(driver, series.results().get(0));
-            failure = failedRun == null ? null : new FailedRun(failedRun);
-            hasAwaitedFailure = crashed.hasAwaitedWindow();
+            failure = findFailureAfterRestart(series, crashed);
         } else {
             failure = lastRun.failure() == null || isHarmlessIfTransient(series)
                     ? findFailureAfter(series)
@@ -201,8 +183,9 @@ final class RecoveryCheck {
                 seen.getFailure().reason(),
                 0));
         Duration checkAge = findCheckAge(series, seen);
+        int requestCount = driver.getRequestCount();
         FailedRun control = findControlFailure(series, seen);
-        if (control != null && seen.isExplainedBy(control)) {
+        if (control != null && seen.isExplainedBy(control) && mayHaveLostState(series, seen, requestCount, checkAge)) {
             environment.failures.addFailure(faultFree, control.getFailure(), "no fault was injected");
             int requestLimit = driver.getRequestCount() * 3 / 4;
             if (watch.mode() != RunMode.BURST
@@ -225,24 +208,12 @@ final class RecoveryCheck {
             return new QuiescenceResult.Failed(failure.run(), true, null);
         }
         if (DelayedRuns.hasOnlyInstanceFaults(watch.getFaults())) {
-            List<Observation> survey = sendSurvey();
-            Observation lastRun = survey.get(survey.size() - 1);
-            RetryBudgets.Evidence evidence =
-                    RetryBudgets.classifySurvey(series.results().size() - 1, survey);
-            boolean isBudget = evidence == RetryBudgets.Evidence.SPENT_BUDGET;
-            if (evidence == RetryBudgets.Evidence.AMBIGUOUS && lease.sandbox().isHealthy()) {
-                List<Observation> nextSeries = sendSeriesAfterRefill(series);
-                lastRun = nextSeries.get(nextSeries.size() - 1);
-                isBudget = RetryBudgets.isRefilled(survey, nextSeries);
+            QuiescenceResult.Failed result =
+                    new RetryBudgetCheck(watch, lease, executor).findFailureBeyondBudget(series);
+            if (result != null) {
+                return result;
             }
-            if (lastRun.failure() != null && lastRun.failure().isExit()) {
-                return new QuiescenceResult.Failed(lastRun, true, null);
-            }
-            if (!isBudget) {
-                return new QuiescenceResult.Failed(
-                        seen.run(), survey.stream().anyMatch(run -> run.failure() != null), null);
-            }
-        } else if (!failsAlike(series, sendSeries(true, null))) {
+        } else if (!failsAlike(series, runner.sendSeries(true, null))) {
             // The failure comes at random, and so needs no earlier request.
             return new QuiescenceResult.Failed(seen.run(), false, null);
         }
@@ -253,6 +224,37 @@ final class RecoveryCheck {
         return acceptSeries(series);
     }
 
+    /**
+     * A control may write more records than {@code series}, and so evict its own. That explains the repeated check of {@code seen} only if it needs
+     * a record, or if the check of a single run with faults also fails within {@code requestCount} requests and {@code checkAge}.
+     */
+    private boolean mayHaveLostState(Series series, FailedRun seen, int requestCount, @Nullable Duration checkAge)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        if (checkAge == null || seen.checkTime() == null || series.results().size() == 1) {
+            return true;
+        }
+        Check check = series.getResult(seen.laterRunCount()).check();
+        if (environment.executor.checks.failsForUnusedId(check, check.response())) {
+            return true;
+        }
+        lease.sandbox().closeHungConnections();
+        executor.executeScenario(watch.createSetup(true, driver.hasRestartableState()));
+        if (driver.executeRun(watch.getFaults(), watch.mode() == RunMode.REPEATED ? RunMode.DELAYED : watch.mode())
+                        .failure()
+                != null) {
+            return true;
+        }
+        RunResult result = driver.getLatestResult();
+        // A run with several records may fail its check only while some of them are evicted.
+        while (driver.getRequestCount() < requestCount) {
+            if (driver.findUnrecoveredRequest(RunMode.JUDGED, 1) != null || repeatCheck(result) != null) {
+                return true;
+            }
+        }
+        attempt.awaitTime(checkAge.minus(result.check().getAge()));
+        return repeatCheck(result) != null;
+    }
+
     /** If only a deferred check of {@code seen} has just failed, returns when it first did since its request began; otherwise null. */
     private @Nullable Duration findCheckAge(Series series, FailedRun seen) {
         if (seen.getFailure().kind() != FailureKind.CHECK
@@ -260,10 +262,7 @@ final class RecoveryCheck {
                 || (seen.checkTime() == null && watch.mode() != RunMode.REPEATED)) {
             return null;
         }
-        Duration age = series.results()
-                .get(series.results().size() - 1 - seen.laterRunCount())
-                .check()
-                .getAge();
+        Duration age = series.getResult(seen.laterRunCount()).check().getAge();
         // The first check of a repeated request has had a window to pass.
         return seen.checkTime() == null ? age.minus(environment.file.timing().lateWindow()) : age;
     }
@@ -301,104 +300,8 @@ final class RecoveryCheck {
                 && failedRun.isFinalFailure()
                 && lease.sandbox().isHealthy()
                 && (!DelayedRuns.hasOnlyInstanceFaults(watch.getFaults())
-                        || ((RetryBudgets.hasOmittedRetry(failedRun, earlierRuns)
-                                        || RetryBudgets.hasOmittedFallback(failedRun, earlierRuns, watch.baseline()))
+                        || (RetryBudgets.hasOmittedCall(failedRun, earlierRuns, watch.baseline())
                                 && driver.findImmediateFailure(1) == null));
-    }
-
-    /** Sends the requests with the faults of the watch. The control of {@code pacingSeries} sends as many without faults, and no sooner. */
-    private Series sendSeries(boolean isWholeSystem, @Nullable Series pacingSeries)
-            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        lease.sandbox().closeHungConnections();
-        executor.executeScenario(watch.createSetup(isWholeSystem, driver.hasRestartableState()));
-        return sendSeriesWithoutSetup(pacingSeries);
-    }
-
-    /** Sends requests without faults, and then another series like {@code series}. If the former keep failing, returns only that failure. */
-    private List<Observation> sendSeriesAfterRefill(Series series)
-            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        lease.sandbox().closeHungConnections();
-        Observation failedRun = driver.findUnrecoveredRequest(RunMode.JUDGED, countRequiredPasses(series));
-        return failedRun == null ? sendSeriesWithoutSetup(null).listRuns() : List.of(failedRun);
-    }
-
-    private Series sendSeriesWithoutSetup(@Nullable Series pacingSeries)
-            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        FaultSet faults = pacingSeries == null ? watch.getFaults() : FaultSet.EMPTY;
-        Series series = new Series(new ArrayList<>(), environment.time.getNanos(), new ArrayList<>());
-        Observation run = driver.executeRun(faults, hasSeparateRepeats() ? RunMode.DELAYED : watch.mode());
-        series.results().addAll(driver.getLatestResult().earlierResults());
-        while (true) {
-            series.results().add(driver.getLatestResult());
-            if (pacingSeries != null
-                    && series.endTimes().size() < pacingSeries.endTimes().size()) {
-                awaitTime(series, pacingSeries.endTimes().get(series.endTimes().size()));
-            }
-            series.endTimes().add(environment.time.measureTimeSince(series.startNanos()));
-            if (run.failure() != null || !hasSeparateRuns() || !needsRun(series, pacingSeries)) {
-                return series;
-            }
-            run = driver.continueBurst(faults);
-        }
-    }
-
-    /** Sends the requests with the faults of the watch to a new system, and goes on after they have begun to fail. */
-    private List<Observation> sendSurvey()
-            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        if (!hasSeparateRuns()) {
-            executor.executeScenario(watch.createSetup(true, driver.hasRestartableState()));
-            Observation lastRun = driver.executeRun(watch.getFaults(), RunMode.SURVEYED);
-            return Stream.concat(
-                            driver.getLatestResult().earlierResults().stream().map(RunResult::run), Stream.of(lastRun))
-                    .toList();
-        }
-        Series series = sendSeries(true, null);
-        List<Observation> runs = new ArrayList<>(series.listRuns());
-        long startNanos = environment.time.getNanos();
-        while (series.getLastRun().failure() != null
-                && runs.size() < RetryBudgets.SURVEY_RUN_COUNT
-                && environment.time.measureTimeSince(startNanos).compareTo(BURST_TIME_LIMIT) < 0
-                && lease.sandbox().isHealthy()) {
-            runs.add(driver.continueBurst(watch.getFaults()));
-        }
-        return runs;
-    }
-
-    private boolean hasSeparateRuns() {
-        return watch.mode() == RunMode.BURST || hasSeparateRepeats();
-    }
-
-    /** {@code reset} may need the instance that is down, so the fault ends between the repeats. Most callers take longer to mark an instance up. */
-    private boolean hasSeparateRepeats() {
-        return watch.mode() == RunMode.REPEATED && !attempt.canRepeatUnderFaults();
-    }
-
-    private boolean needsRun(Series series, @Nullable Series pacingSeries) {
-        return pacingSeries != null
-                ? series.results().size() < pacingSeries.results().size()
-                : series.results().size() < RepeatPolicy.DETECTION_PASS_COUNT
-                        && driver.getRequestCount() + driver.countPhases()
-                                < environment.getProfile().getRequestLimit(attempt.experiment())
-                        && environment
-                                        .time
-                                        .measureTimeSince(series.startNanos())
-                                        .compareTo(getTimeLimit(series))
-                                < 0;
-    }
-
-    /** The repeats of a quick set have shown any leak, unless it needs hung connections. So a short window also shortens its burst. */
-    private Duration getTimeLimit(Series series) {
-        return watch.mode() == RunMode.BURST
-                        && series.results().size() >= MIN_QUICK_BURST_LENGTH
-                        && watch.passes().stream()
-                                .allMatch(pass -> RepeatPolicy.isQuick(pass)
-                                        && !environment.executor.settler.hasUnclosedCall(pass))
-                ? environment.file.timing().lateWindow()
-                : BURST_TIME_LIMIT;
-    }
-
-    private void awaitTime(Series series, Duration timeSinceStart) throws TargetException, InterruptedException {
-        attempt.awaitTime(timeSinceStart.minus(environment.time.measureTimeSince(series.startNanos())));
     }
 
     private @Nullable FailedRun findFailureAfter(Series series)
@@ -408,7 +311,7 @@ final class RecoveryCheck {
                 .orElseThrow();
         Observation laterRun;
         if (watch.mode().repeatsRequest()) {
-            laterRun = driver.findUnrecoveredRequest(RunMode.JUDGED, countRequiredPasses(series));
+            laterRun = driver.findUnrecoveredRequest(RunMode.JUDGED, runner.countRequiredPasses(series));
             cause = cause.withoutDelays();
         } else {
             laterRun = driver.findFailingRequest(RunMode.RECOVERING, driver.closesConnections());
@@ -417,18 +320,61 @@ final class RecoveryCheck {
             return new FailedRun(cause.withLaterFailure(laterRun));
         }
         FailedRun failure = repeatChecks(series);
-        List<RunResult> polls = driver.listPolledResults();
-        RunResult laterPass = polls.isEmpty() ? null : polls.get(0);
-        Duration checkTime = environment.time.measureTimeSince(series.startNanos());
-        Failure laterFailure = failure == null && laterPass != null ? repeatCheck(laterPass) : null;
-        if (laterPass != null && laterFailure != null) {
-            return new FailedRun(
-                    cause.withLaterFailure(laterPass.run().withFailure(laterFailure)), 0, checkTime, polls.size() - 1);
+        failure = failure == null ? repeatLaterCheck(series, cause) : failure;
+        if (failure == null && watch.mode() == RunMode.FOLLOWED) {
+            return awaitWindow(series, cause);
         }
         if (failure == null) {
             laterRun = watch.mode().repeatsRequest() ? awaitUsualCalls(series) : driver.findLastingFallback();
         }
         return laterRun == null ? failure : new FailedRun(cause.withLaterFailure(laterRun));
+    }
+
+    /** {@code crashed} has just restarted the instances that the one run of {@code series} had crashed. */
+    private @Nullable FailedRun findFailureAfterRestart(Series series, CrashedInstances crashed)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        RunResult result = series.getResult(0);
+        Observation laterRun = crashed.findFailureAfterRestart(driver, result);
+        if (laterRun == null && CrashedInstances.needsWindow(watch)) {
+            FailedRun failure = awaitWindow(series, result.run());
+            if (failure != null) {
+                return failure;
+            }
+            laterRun = crashed.findFailureAfterWindow(driver, result);
+        }
+        laterRun = laterRun == null ? driver.findLastingFallback() : laterRun;
+        return laterRun == null ? null : new FailedRun(result.run().withLaterFailure(laterRun));
+    }
+
+    /** Leaves the system idle after the requests that test its recovery. Returns {@code cause} with an exit or their violation, or null. */
+    private @Nullable FailedRun awaitWindow(Series series, Observation cause)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        Duration window = environment.file.timing().lateWindow();
+        hasAwaitedFailure = true;
+        attempt.awaitTime(window);
+        Failure exit = environment.executor.findUntracedFailure(lease, null, List.of());
+        if (exit != null) {
+            return new FailedRun(cause.withFailure(exit));
+        }
+        return environment.getProfile().hasGlobalCheck(attempt.experiment())
+                        || environment.getProfile().mayHaveExpiredCheck(attempt.experiment(), window)
+                ? null
+                : repeatLaterCheck(series, cause);
+    }
+
+    /** Repeats the check of the first request that has passed after {@code series}. Returns {@code cause} with its failure, or null. */
+    private @Nullable FailedRun repeatLaterCheck(Series series, Observation cause)
+            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
+        List<RunResult> polls = driver.listPolledResults();
+        Duration checkTime = environment.time.measureTimeSince(series.startNanos());
+        Failure failure = polls.isEmpty() ? null : repeatCheck(polls.get(0));
+        return failure == null
+                ? null
+                : new FailedRun(
+                        cause.withLaterFailure(polls.get(0).run().withFailure(failure)),
+                        0,
+                        checkTime,
+                        polls.size() - 1);
     }
 
     /** The requests so far may have passed by the fallback of an open breaker. Returns one that fails by the time that it has closed, or null. */
@@ -438,7 +384,7 @@ final class RecoveryCheck {
                 driver.getRecoveryTimeout(),
                 environment.file.timing().lateWindow().multipliedBy(2)));
         Duration elapsed = Duration.ZERO;
-        while (omitsUsualCall() && elapsed.compareTo(timeout) < 0 && countRequiredPasses(series) > 0) {
+        while (omitsUsualCall() && elapsed.compareTo(timeout) < 0 && runner.countRequiredPasses(series) > 0) {
             hasAwaitedFailure = true;
             Duration interval = Collections.min(List.of(elapsed.dividedBy(2).plusSeconds(1), timeout.minus(elapsed)));
             attempt.awaitTime(interval);
@@ -451,7 +397,7 @@ final class RecoveryCheck {
         // A half-open breaker closes only after several successes.
         return elapsed.isZero() || omitsUsualCall()
                 ? null
-                : driver.findUnrecoveredRequest(RunMode.JUDGED, countRequiredPasses(series));
+                : driver.findUnrecoveredRequest(RunMode.JUDGED, runner.countRequiredPasses(series));
     }
 
     /** Returns whether the latest request lacks a call that each run of the baseline has. */
@@ -463,20 +409,6 @@ final class RecoveryCheck {
 
     private static Set<String> collectCallNames(Observation run) {
         return run.streamCalls().map(Call::callName).collect(Collectors.toCollection(HashSet::new));
-    }
-
-    /** {@code series} may have broken only one worker or connection of many, above all if it has ended at its first failure. */
-    private int countRequiredPasses(Series series) {
-        int passCount =
-                series.getLastRun().failure() == null ? MIN_QUICK_BURST_LENGTH : RepeatPolicy.DETECTION_PASS_COUNT;
-        return watch.mode().repeatsRequest()
-                ? Math.min(
-                        passCount,
-                        environment.getProfile().getRequestLimit(attempt.experiment())
-                                - driver.getRequestCount()
-                                - series.getLastRun().requestCount()
-                                + 1)
-                : 1;
     }
 
     /** A retry budget is renewed, whereas a fallback to another service may have leaked its connections. Returns the run that shows the latter, or null. */
@@ -521,12 +453,12 @@ final class RecoveryCheck {
     private @Nullable FailedRun runControl(
             Series pacingSeries, int requestCount, @Nullable Duration failureTime, FailedRun seen)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        Series control = sendSeries(true, pacingSeries);
+        Series control = runner.sendSeries(true, pacingSeries);
         Observation failedRun = control.getLastRun().failure() == null
                 ? driver.findImmediateFailure(requestCount - driver.getRequestCount())
                 : control.getLastRun();
         if (failedRun == null && failureTime != null) {
-            awaitTime(control, failureTime);
+            runner.awaitTime(control, failureTime);
             if (seen.checkTime() != null) {
                 return seen.laterPollCount() == null ? repeatChecks(control) : repeatPollCheck(seen.laterPollCount());
             }
@@ -540,7 +472,7 @@ final class RecoveryCheck {
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         Duration checkTime = environment.time.measureTimeSince(series.startNanos());
         for (int laterRunCount = 0; laterRunCount < series.results().size(); laterRunCount++) {
-            RunResult result = series.results().get(series.results().size() - 1 - laterRunCount);
+            RunResult result = series.getResult(laterRunCount);
             Failure failure = repeatCheck(result);
             if (failure != null) {
                 return new FailedRun(result.run().withFailure(failure), laterRunCount, checkTime, null);

@@ -13,7 +13,7 @@ import org.ldfi.targets.services.run.RunMode;
 import org.ldfi.targets.services.run.ServiceEnvironment;
 import org.ldfi.targets.services.scenario.SandboxDriver;
 
-/** Chooses the {@link RecoveryCheck}s that precede the windows of a passing experiment. Thread-safe. */
+/** Chooses the {@link RecoveryCheck}s of a passing experiment. Thread-safe. */
 final class RecoveryWatches {
     /** From this window on, a burst shows the failure of a {@link RunMode#REPEATED} watch so much sooner that it precedes that watch. */
     private static final Duration MIN_LONG_WINDOW = Duration.ofSeconds(10);
@@ -48,13 +48,29 @@ final class RecoveryWatches {
                 || (isFirst && watch.passes().stream().anyMatch(environment.executor.settler::hasUnclosedCall))) {
             watches.add(watch.withMode(RunMode.UNREPAIRED));
         }
-        if (isFirst
-                && (!hasRepeatedWatch || environment.file.timing().lateWindow().compareTo(MIN_LONG_WINDOW) >= 0)
-                && environment.file.repeatCount() > 1
-                && SandboxDriver.hasRestartableState(environment.file, watch.baseline())) {
+        if (!isFirst
+                || environment.file.repeatCount() == 1
+                || !SandboxDriver.hasRestartableState(environment.file, watch.baseline())) {
+            return watches;
+        }
+        if (!hasRepeatedWatch || environment.file.timing().lateWindow().compareTo(MIN_LONG_WINDOW) >= 0) {
             watches.add(watch.withMode(RunMode.BURST));
         }
+        if (canRepeatLaterCheck(experiment) && watches.stream().noneMatch(this::restartsBeforeWindow)) {
+            watches.add(watch.withMode(RunMode.FOLLOWED));
+        }
         return watches;
+    }
+
+    private boolean canRepeatLaterCheck(Experiment experiment) {
+        return environment.file.expectation().command() != null
+                && environment.file.usesRunId()
+                && !environment.getProfile().hasLatestOnlyCheck(experiment);
+    }
+
+    /** The window of such a watch also follows requests without faults. */
+    private boolean restartsBeforeWindow(QuiescenceCheck watch) {
+        return CrashedInstances.needsWindow(watch) && watch.passes().stream().anyMatch(this::hasRestartableCrash);
     }
 
     private static int countFiredFaults(QuiescenceCheck watch) {

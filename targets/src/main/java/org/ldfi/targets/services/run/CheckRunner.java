@@ -248,7 +248,7 @@ public final class CheckRunner {
     }
 
     /** Returns whether {@code check} also fails with the id of no run, and with {@code response}. */
-    private boolean failsForUnusedId(Check check, Response response) throws IOException, InterruptedException {
+    public boolean failsForUnusedId(Check check, Response response) throws IOException, InterruptedException {
         return runCommand(
                         new Check(
                                 check.sandbox(),

@@ -72,6 +72,12 @@ public final class RunExecutor {
     /** The statuses that steps have had without faults, each as a list of the experiment, the step's number and the status. */
     private final Set<List<Object>> faultFreeStatuses = ConcurrentHashMap.newKeySet();
 
+    /** The experiments whose check has failed while their faults lasted, and passed afterwards. Their requests are repeated without it. */
+    private final Set<Experiment> experimentsWithDeferredChecks = ConcurrentHashMap.newKeySet();
+
+    /** The requests of one run. If it {@code hasFailedCheck}, the last has failed its check while the faults lasted. */
+    private record Repeats(List<Transcript> transcripts, boolean hasFailedCheck) {}
+
     RunExecutor(
             ServicesFile file,
             ServiceHost host,
@@ -105,7 +111,7 @@ public final class RunExecutor {
         Experiment experiment = attempt.experiment().withFaults(faults);
         Run run = null;
         Transcript transcript;
-        List<Transcript> repeats = List.of();
+        Repeats repeats = new Repeats(List.of(), false);
         Failure failure;
         Check runCheck;
         Failure checkFailure = null;
@@ -121,7 +127,7 @@ public final class RunExecutor {
                 recordCalls(attempt, experiment, mode, run, transcript);
                 if (mode.repeatsDelayedRequest()) {
                     repeats = repeatSteps(attempt, sandbox, experiment, transcript, mode);
-                    transcript = repeats.get(repeats.size() - 1);
+                    transcript = repeats.transcripts().get(repeats.transcripts().size() - 1);
                 } else if (mode == RunMode.HELD && transcript.failure() == null) {
                     holdFaults(attempt, sandbox, run, transcript.record());
                 }
@@ -166,12 +172,15 @@ public final class RunExecutor {
                 registry.removeRun(run);
             }
         }
-        List<RunResult> results = repeats.stream()
+        List<RunResult> results = repeats.transcripts().stream()
                 .map(repeat -> createResult(sandbox, experiment, repeat))
                 .toList();
         RunResult violation = failure == null && mode == RunMode.REPEATED ? checkRepeats(attempt, results) : null;
         if (violation != null) {
             return violation;
+        } else if (failure == null && repeats.hasFailedCheck()) {
+            experimentsWithDeferredChecks.add(experiment);
+            throw new ExclusiveLeaseRequiredException();
         } else if (failure != null) {
             failure = failure.withCheck(checkFailure);
         } else if (checkFailure != null) {
@@ -247,12 +256,17 @@ public final class RunExecutor {
     }
 
     /** Repeats the request of {@code first} while the faults of its run last. Unless {@code mode} is a survey, the first failure ends that. */
-    private List<Transcript> repeatSteps(
+    private Repeats repeatSteps(
             ExperimentAttempt attempt, Sandbox sandbox, Experiment experiment, Transcript first, RunMode mode)
             throws TargetException, IOException, InterruptedException {
         boolean isSurvey = mode == RunMode.SURVEYED;
         ActiveClock clock = attempt.environment().clock;
         long endNanos = clock.getNanos() + RepeatPolicy.TIME_LIMIT.toNanos();
+        // A check that sees only the latest request cannot wait. It is unaffected by the faults unless it uses a proxy.
+        boolean checksEachRequest = mode == RunMode.REPEATED
+                && checksOnlyLast(attempt)
+                && !checks.usesProxy()
+                && !experimentsWithDeferredChecks.contains(experiment);
         List<Transcript> transcripts = new ArrayList<>(List.of(first));
         for (int count = 1;
                 count < (isSurvey ? RetryBudgets.SURVEY_RUN_COUNT : RepeatPolicy.DETECTION_PASS_COUNT)
@@ -260,6 +274,17 @@ public final class RunExecutor {
                         && endNanos - clock.getNanos() > 0;
                 count++) {
             attempt.checkCurrent();
+            if (mode == RunMode.PACED) {
+                attempt.awaitTime(RetryBudgets.PACED_INTERVAL);
+            } else if (checksEachRequest) {
+                long checkStartNanos = clock.getNanos();
+                Check repeatCheck = createResult(sandbox, experiment, transcripts.get(count - 1))
+                        .check();
+                if (checks.runCheck(repeatCheck) != null && !checks.mayRelyOnReset(repeatCheck)) {
+                    return new Repeats(transcripts, true);
+                }
+                endNanos += clock.getNanos() - checkStartNanos;
+            }
             Run repeat = sandbox.getRegistry().beginRun(new RunPlan(experiment.faults(), false));
             try {
                 transcripts.add(sendSteps(sandbox, experiment, repeat, mode, clock, count + 1));
@@ -267,18 +292,23 @@ public final class RunExecutor {
                 sandbox.getRegistry().removeRun(repeat);
             }
         }
-        return transcripts;
+        return new Repeats(transcripts, false);
+    }
+
+    /** Returns whether the check of a repeated request says nothing once further ones have followed it. */
+    private boolean checksOnlyLast(ExperimentAttempt attempt) {
+        SystemProfile profile = attempt.environment().getProfile();
+        return !file.usesRunId()
+                || profile.hasLatestOnlyCheck(attempt.experiment())
+                || profile.mayHaveExpiredCheck(
+                        attempt.experiment(), file.timing().lateWindow().plus(RepeatPolicy.TIME_LIMIT));
     }
 
     /** Returns the first of {@code repeats} whose check fails, or null. The checks follow all requests, since they may need a crashed instance. */
     private @Nullable RunResult checkRepeats(ExperimentAttempt attempt, List<RunResult> repeats)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        SystemProfile profile = attempt.environment().getProfile();
-        boolean checksOnlyLast = !file.usesRunId()
-                || profile.hasLatestOnlyCheck(attempt.experiment())
-                || profile.mayHaveExpiredCheck(
-                        attempt.experiment(), file.timing().lateWindow().plus(RepeatPolicy.TIME_LIMIT));
-        for (RunResult repeat : repeats.subList(checksOnlyLast ? Math.max(0, repeats.size() - 1) : 0, repeats.size())) {
+        for (RunResult repeat :
+                repeats.subList(checksOnlyLast(attempt) ? Math.max(0, repeats.size() - 1) : 0, repeats.size())) {
             Failure failure =
                     attempt.hasExpiredCheck(RunMode.REPEATED, repeat.check().getAge())
                             ? null

@@ -14,11 +14,15 @@ public enum RunMode {
     REPEATED,
     /** As {@link #REPEATED}, but the requests go on after a failure, and have no check. It stands for the last of them. */
     SURVEYED,
+    /** As {@link #REPEATED}, but idle time precedes each further request, and they have no check. */
+    PACED,
 
     /** As {@link #JUDGED}, but a connection on which a caller awaits a dropped message stays open after the run. */
     UNREPAIRED,
     /** As {@link #UNREPAIRED}, for each of many consecutive runs. */
     BURST,
+    /** As {@link #JUDGED}, but requests without faults precede its window, which then repeats their check. */
+    FOLLOWED,
     /** A request without faults that directly follows faults. Its check is told those faults. */
     RECOVERING,
 
@@ -38,7 +42,7 @@ public enum RunMode {
 
     /** Returns whether its requests all follow one window in which its faults have lasted. */
     public boolean repeatsDelayedRequest() {
-        return this == REPEATED || this == SURVEYED;
+        return this == REPEATED || this == SURVEYED || this == PACED;
     }
 
     public boolean keepsHungConnections() {

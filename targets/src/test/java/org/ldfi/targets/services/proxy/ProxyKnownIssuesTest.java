@@ -13,6 +13,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.ExpectedFailure;
+import org.ldfi.lineage.InjectionPoints;
+import org.ldfi.model.Fault;
 import org.ldfi.model.Request;
 
 /** The documented known issues in which a message gets no fault, or the wrong one. */
@@ -78,6 +80,22 @@ class ProxyKnownIssuesTest {
         passText(handler, caller, "ok\norder placed\n");
 
         assertThat(fixture.endRun().getCalls()).hasSize(2);
+    }
+
+    /** A client that keeps its connection after a timeout takes such a reply for that of its next command. */
+    @Test
+    @ExpectedFailure
+    void commandOffersAReplyAfterTheTimeoutOfItsCaller() throws Exception {
+        openConnection(Protocol.TCP);
+        fixture.beginRun();
+
+        passText(caller, handler, "*2\r\n$3\r\nGET\r\n$1\r\nk\r\n");
+        passText(handler, caller, "$1\r\nv\r\n");
+
+        assertThat(InjectionPoints.collectPoints(
+                        fixture.checkEvidence(fixture.endRun()).root(), point -> true))
+                .map(Fault::getId)
+                .contains("drop-response:store.0.tcp.get@1", "delay-response:store.0.tcp.get@1");
     }
 
     /** A finding's id holds the name and the table of its call, without the attempt's number. */
