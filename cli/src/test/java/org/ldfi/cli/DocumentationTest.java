@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,18 @@ class DocumentationTest {
             if (pathAndAnchor.length > 1) {
                 assertThat(ManualPages.listAnchors(linkedFile)).as(link).contains(pathAndAnchor[1]);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource(ALL_PAGES)
+    void everyRelativeLinkLeadsToAFileOfTheReleaseArchive(Path page) throws IOException {
+        List<String> archivedPaths = ManualPages.findMatches(Path.of("packaging/assembly.xml"), "<include>([^/<]+)");
+
+        for (String link : ManualPages.findMatches(page, "]\\((?!https?:)([^)\\s#]+)")) {
+            assertThat(page.resolveSibling(link).normalize().getName(0).toString())
+                    .as(link)
+                    .isIn(archivedPaths);
         }
     }
 
