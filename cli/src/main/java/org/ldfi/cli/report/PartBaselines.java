@@ -18,6 +18,8 @@ import org.ldfi.report.parts.PartsResultBuilder;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.PartKey;
 import org.ldfi.report.store.PartsDirectory;
+import org.ldfi.report.store.UnfinishedRun;
+import org.ldfi.report.text.Formats;
 import org.ldfi.solver.SearchOptions;
 
 /**
@@ -33,7 +35,7 @@ public final class PartBaselines {
     /**
      * @param baselinePath null for no baseline
      * @param isDivided whether the later campaign is
-     * @throws InputException if the baseline has no result, so that its log may have further findings, or has lost that of a part
+     * @throws InputException if the baseline has no result or an outdated one, so that its log may have further findings, or has lost that of a part
      */
     public PartBaselines(@Nullable Path baselinePath, boolean isDivided) {
         Optional<PartsDirectory> divided = Optional.ofNullable(baselinePath).flatMap(PartsDirectory::find);
@@ -49,6 +51,11 @@ public final class PartBaselines {
                         new Candidate(StoredPartKeys.readKey(CampaignDirectory.open(baselinePath)), baselinePath)));
         if (!CampaignDirectory.ofPart(baselinePath).hasResult()) {
             throw CampaignDirectory.createNoResultError(baselinePath);
+        }
+        if (UnfinishedRun.hasUnreadResults(baselinePath)) {
+            throw new InputException(baselinePath
+                    + ": the last run of the baseline has not finished, and may have saved further findings; run '"
+                    + Formats.formatShortCommand("report", baselinePath) + "' first");
         }
         divided.ifPresent(PartBaselines::checkPartsExist);
     }

@@ -40,6 +40,14 @@ public record UnfinishedRun(
                 || !Files.exists(outputDirectory.resolve(CampaignDirectory.RESULT_FILE));
     }
 
+    /** Returns whether a run has begun after the stored result, and no command has read its log since. A run deletes the reports. */
+    public static boolean hasUnreadResults(Path outputDirectory) {
+        return find(outputDirectory)
+                        .filter(run -> run.resultLocation != ResultLocation.RESULT_FILE)
+                        .isPresent()
+                && !Files.exists(outputDirectory.resolve(CampaignDirectory.HTML_FILE));
+    }
+
     public static UnfinishedRun of(ResultLocation resultLocation) {
         return new UnfinishedRun(resultLocation, Map.of(), null);
     }

@@ -117,6 +117,20 @@ class EarlierFindingsTest {
     }
 
     @Test
+    void baselineWithAnInterruptedResumeIsRefusedUntilItIsReported() throws IOException {
+        Run monday = campaigns.runMesh("monday", MESH, "--max-faults", 2, "--max-experiments", 1);
+        // A file in place of the staging directory ends the resume before its result, as a kill would.
+        Path obstruction = Files.createFile(monday.path().resolve("new-result.tmp"));
+        CommandResult.runLdfi("run", campaigns.root().resolve("monday.yaml"), "--max-faults=2", "-o", monday.path())
+                .assertExitCode(ExitCode.INTERNAL_ERROR);
+        Files.deleteIfExists(obstruction);
+
+        runSmallerNight("tuesday", monday).invocation().assertRefused("report");
+        execute("report", monday.path()).assertExitCode(ExitCode.FINDINGS);
+        runSmallerNight("tuesday", monday).invocation().assertExitCode(ExitCode.FINDINGS);
+    }
+
+    @Test
     void baselineThatLinksToTheOutputDirectoryIsRefused() throws IOException {
         Run monday = campaigns.runMesh("monday", MESH);
         Path link = Files.createSymbolicLink(campaigns.root().resolve("latest"), monday.path());
