@@ -9,8 +9,9 @@ double charge in the same way. Neither target hid an attempt.
 
 **Fix.** `ExternalTarget` repeats the first pass with each fault in a new process, which then replaces the old one. A difference is nondeterminism, so the campaign has no verdict.
 A second tester hid the cache behind two replicas whose crashes each pass alone, so the first 2 s of repeats now take every pass.
+A third showed that further requests then spent those 2 s on faults that had been checked, so the first passes with a fault have 2 s of their own.
 
-**Cost and limits.** A repeat costs the start of a process. All repeats of one machine get 2 s plus a tenth of the elapsed time, so with many faults or a slow start they are a sample, smallest sets first. A pass outside
+**Cost and limits.** A repeat costs the start of a process. All repeats of one machine get 4 s plus a tenth of the elapsed time, so with many faults or a slow start they are a sample, smallest sets first. A pass outside
 that sample can still rest on retained state (`known-issues/targets/unsampled-pass-rests-on-retained-state`). [Slow experiments](slow-target-passes-on-retained-state.md) have their own rule.
 
 **Other options.** A new process for every experiment is exact, but the start takes far longer than a run of most targets. Starting new processes without a comparison would give right answers only within the budget, while one

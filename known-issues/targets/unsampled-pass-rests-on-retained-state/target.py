@@ -30,5 +30,5 @@ def run_experiment(experiment: Experiment) -> Span:
     return root.set_result("pass" if last_prices else "no price", 0)
 
 
-time.sleep(5)
+time.sleep(8)
 serve_experiments(run_experiment)

@@ -27,8 +27,11 @@ final class RetainedStateCheck {
     /** No process is reused for this many times the duration of a slow experiment. Only a used process shows whether they are still slow. */
     private static final long ISOLATION_FACTOR = 10;
 
-    /** The repeats may take this long in all, plus the age of this check divided by {@link #AGE_DIVISOR}. */
+    /** Every pass is repeated until the repeats have taken this long. */
     private static final long INITIAL_BUDGET_MS = 2000;
+
+    /** The first passes with a fault get this long beyond that, plus the age of this check divided by {@link #AGE_DIVISOR}. */
+    private static final long FIRST_PASS_BUDGET_MS = 2000;
 
     private static final long AGE_DIVISOR = 10;
 
@@ -76,7 +79,7 @@ final class RetainedStateCheck {
     }
 
     private boolean claimBudget(FaultSet faults) {
-        return spentMs < INITIAL_BUDGET_MS + (getTimeMs() - startMs) / AGE_DIVISOR
+        return spentMs < INITIAL_BUDGET_MS + FIRST_PASS_BUDGET_MS + (getTimeMs() - startMs) / AGE_DIVISOR
                 && (checkedFaults.addAll(faults.faults()) || (faults.size() > 0 && spentMs < INITIAL_BUDGET_MS));
     }
 

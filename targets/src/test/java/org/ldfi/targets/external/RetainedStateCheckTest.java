@@ -36,8 +36,20 @@ class RetainedStateCheckTest {
     }
 
     @Test
+    void repeatsOfCheckedFaultsLeaveABudgetForNewOnes() {
+        while (claimRepeat(1, "crash:a.0")) {
+            check.recordRepeat(1, 100);
+        }
+
+        for (int index = 0; index < 20; index++) {
+            assertThat(claimRepeat(1, "crash:a.0", "crash:b." + index)).isTrue();
+            check.recordRepeat(1, 100);
+        }
+    }
+
+    @Test
     void spentBudgetGrowsAgainWithTheCampaignsTime() {
-        check.recordRepeat(1, 3000);
+        check.recordRepeat(1, 5000);
         assertThat(claimRepeat(1, "crash:a.0")).isFalse();
 
         nowMs = 20_000;
@@ -46,7 +58,7 @@ class RetainedStateCheckTest {
 
     @Test
     void slowPassIsRepeatedBeyondTheBudgetUnlessAStartTakesLonger() {
-        check.recordRepeat(1, 3000);
+        check.recordRepeat(1, 5000);
 
         assertThat(claimRepeat(36_000)).isTrue();
         assertThat(claimRepeat(36_000, "crash:a.0")).isTrue();
