@@ -2,7 +2,6 @@ package org.ldfi.simulation;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,11 +10,13 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.SpanKind;
 import org.ldfi.simulation.MidRunCrashes.CrashError;
+import org.ldfi.simulation.ReplicaRotation.InitialAttempt;
 import org.ldfi.simulation.Timeline.Moment;
 import org.ldfi.simulation.Timeline.Step;
 
@@ -40,8 +41,8 @@ public final class CallContext {
     private final SimulationRun run;
     private final Position position;
     private final Map<String, Integer> countsByName = new HashMap<>();
-    /** The services that this invocation, or a branch of it, has called before it saw any result. Its behaviour determines them. */
-    private final Set<String> initialServices = new HashSet<>();
+    /** The attempts that this invocation, or a branch of it, has made before it saw any result. Its behaviour determines them. */
+    private final List<InitialAttempt> initialAttempts = new ArrayList<>();
 
     private final Step step;
     private int clockReadCount;
@@ -90,7 +91,7 @@ public final class CallContext {
 
     /**
      * Makes one attempt, and returns the response. A handler's first attempt goes to replica 0, and each further one to the next.
-     * A branch continues that sequence, and a stage of branches that has failed counts as one attempt.
+     * A branch continues that sequence. Its attempts before it sees any result count in it, and a failed stage counts as one on each other service.
      *
      * @throws CallFailedException if it fails or takes longer than {@code timeoutMs}. A message takes 1 ms each way
      */
@@ -102,7 +103,7 @@ public final class CallContext {
         startStep("call-" + service + "-" + number);
         int replica = position.replicas().getNextNumber(service);
         if (span.children.isEmpty()) {
-            initialServices.add(service);
+            initialAttempts.add(new InitialAttempt(service, span.endMs));
         }
         SpanNode attempt = run.performAttempt(
                 new SimulationRun.Attempt(
@@ -125,19 +126,39 @@ public final class CallContext {
         checkUse(branches.length > 0, "runParallel needs a branch");
         String name = "parallel" + countName("(parallel)");
         List<SpanNode> spans = new ArrayList<>();
-        Set<String> services = new HashSet<>();
+        List<List<InitialAttempt>> attemptsByBranch = new ArrayList<>();
+        List<String> earlierServices = new ArrayList<>();
         for (Handler branch : branches) {
             SpanNode child = createBranchSpan(name + "-" + spans.size(), span.stageCount);
             if (hasSteps()) {
                 crashBeforeStep(child);
             }
             if (!child.isTruncated()) {
-                services.addAll(runBranch(child, branch, exposesFailure));
+                List<InitialAttempt> attempts = runBranch(child, branch, exposesFailure, earlierServices);
+                attemptsByBranch.add(attempts);
+                earlierServices.addAll(listImmediateServices(attempts));
+            } else if (spans.size() + 1 < branches.length) {
+                earlierServices.addAll(listServicesOfSkippedBranch(child.name, branch));
             }
             spans.add(child);
         }
-        addBranchStage(spans, services);
+        addBranchStage(spans, attemptsByBranch);
         return spans;
+    }
+
+    /** A crash can prevent a later attempt, and must not change the replicas of the other branches. */
+    private List<String> listImmediateServices(List<InitialAttempt> attempts) {
+        return attempts.stream()
+                .filter(attempt -> attempt.startMs() == span.endMs)
+                .map(InitialAttempt::service)
+                .toList();
+    }
+
+    /** Runs {@code branch}, which a crash prevents, in a pass that does not count. */
+    private List<String> listServicesOfSkippedBranch(String name, Handler branch) {
+        return run.timeline.computeInExtraPass(
+                position.pathPrefix() + formatBranchBehaviour(name),
+                () -> listImmediateServices(runBranch(createBranchSpan(name, 0), branch, false, List.of())));
     }
 
     /**
@@ -166,9 +187,9 @@ public final class CallContext {
         long deadlineMs = limitDurationMs(timeoutMs);
         SpanNode deadline = new SpanNode(name, new SpanKind.Deadline(deadlineMs), span.endMs, span.stageCount);
         SpanNode child = createBranchSpan(name, 0);
-        Set<String> services = runBranch(child, branch, exposesFailure);
+        List<InitialAttempt> attempts = runBranch(child, branch, exposesFailure, List.of());
         deadline.setDeadlineChild(child, deadlineMs);
-        addBranchStage(List.of(deadline), services);
+        addBranchStage(List.of(deadline), List.of(attempts));
         return deadline;
     }
 
@@ -363,8 +384,9 @@ public final class CallContext {
         return behaviour.toString();
     }
 
-    /** Returns the initial services of {@code branch}. One with mutable captures may tell this handler more than its response. */
-    private Set<String> runBranch(SpanNode child, Handler branch, boolean exposesFailure) {
+    /** Returns the initial attempts of {@code branch}. One with mutable captures may tell this handler more than its response. */
+    private List<InitialAttempt> runBranch(
+            SpanNode child, Handler branch, boolean exposesFailure, List<String> earlierServices) {
         run.isStructured = run.isStructured && run.sharedObjects.hasOnlyVisibleState(branch);
         CallContext context = run.invokeHandler(
                 branch,
@@ -377,22 +399,26 @@ public final class CallContext {
                         position.replicaSuffix(),
                         position.pathPrefix(),
                         position.branchSuffix() + "." + child.name,
-                        position.replicas().createCopy()));
+                        position.replicas().createCopy(earlierServices)));
         if (exposesFailure && child.failure != null) {
             child.result += ": " + Failures.describeChain(child.failure);
             run.isStructured &= !Failures.hasOwnFields(child.failure);
         }
-        return context.initialServices;
+        return context.initialAttempts;
     }
 
-    private void addBranchStage(List<SpanNode> branches, Set<String> services) {
+    private void addBranchStage(List<SpanNode> branches, List<List<InitialAttempt>> attemptsByBranch) {
         if (span.children.isEmpty()) {
-            initialServices.addAll(services);
+            attemptsByBranch.forEach(initialAttempts::addAll);
         }
         addStage(branches);
-        if (branches.stream().anyMatch(child -> child.failure != null || FAILED_RESULTS.contains(child.result))) {
-            position.replicas().recordFailedStage(services);
-        }
+        position.replicas()
+                .recordStage(IntStream.range(0, branches.size())
+                        .mapToObj(index -> new ReplicaRotation.Branch(
+                                attemptsByBranch.get(index),
+                                branches.get(index).failure != null
+                                        || FAILED_RESULTS.contains(branches.get(index).result)))
+                        .toList());
     }
 
     private List<String> addStage(List<SpanNode> children) {

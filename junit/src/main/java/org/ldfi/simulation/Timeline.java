@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -18,6 +19,10 @@ final class Timeline {
     private final Map<String, List<Event>> previousEventsByKey;
     private final Map<String, List<Event>> eventsByKey = new HashMap<>();
     private final List<Read> reads = new ArrayList<>();
+    /** All passes share it. */
+    private final Map<String, List<String>> extraValuesByKey;
+
+    private boolean isExtraPass;
 
     /** A position in the depth-first order of a run: the index of each enclosing step, outermost first. */
     static final class Step implements Comparable<Step> {
@@ -74,10 +79,11 @@ final class Timeline {
     private record Read(String key, Moment moment, List<Event> events) {}
 
     Timeline() {
-        this(Map.of());
+        this(Map.of(), new HashMap<>());
     }
 
-    private Timeline(Map<String, List<Event>> previousEventsByKey) {
+    private Timeline(Map<String, List<Event>> previousEventsByKey, Map<String, List<String>> extraValuesByKey) {
+        this.extraValuesByKey = extraValuesByKey;
         this.previousEventsByKey = previousEventsByKey;
     }
 
@@ -94,14 +100,27 @@ final class Timeline {
         return events;
     }
 
+    /** Returns the value of {@code key}. The pass in which {@code computation} runs is repeated without it, so its effects do not count. */
+    List<String> computeInExtraPass(String key, Supplier<List<String>> computation) {
+        List<String> value = extraValuesByKey.get(key);
+        if (value == null) {
+            isExtraPass = true;
+            value = computation.get();
+            extraValuesByKey.put(key, value);
+        }
+        return value;
+    }
+
     /** Returns whether every read of this pass, which has ended, saw exactly the earlier events of this pass. */
     boolean isConsistent() {
-        return reads.stream()
-                .allMatch(read -> read.events().equals(selectEarlierEvents(streamEvents(read.key()), read.moment())));
+        return !isExtraPass
+                && reads.stream()
+                        .allMatch(read ->
+                                read.events().equals(selectEarlierEvents(streamEvents(read.key()), read.moment())));
     }
 
     Timeline createNextPass() {
-        return new Timeline(eventsByKey);
+        return new Timeline(isExtraPass ? previousEventsByKey : eventsByKey, extraValuesByKey);
     }
 
     private Stream<Event> streamEvents(String key) {

@@ -2,6 +2,7 @@ package org.ldfi.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.github.resilience4j.retry.Retry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.ldfi.api.LocalCampaign;
 import org.ldfi.api.LocalResult;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
 
@@ -29,7 +32,13 @@ class CallContextTest {
         "branch call branch, 0 1 2",
         "success branch branch, 0 1 2",
         "call unrelated call, 0 1",
-        "call unrelated branch, 0 1"
+        "call unrelated branch, 0 1",
+        "branch unrelated branch, 0 1",
+        "catching catching call, 0 1 2",
+        "parallel:ok:ok call, 0 1 2",
+        "parallel:error:ok call, 0 1 1",
+        "parallel:ok:error call, 0 1 2",
+        "call parallel:ok:ok:ok, 0 1 2 0"
     })
     void eachAttemptGoesToTheNextReplica(String steps, String expectedIndexes) {
         List<String> indexes = new ArrayList<>();
@@ -48,6 +57,33 @@ class CallContextTest {
                 .replayExperiment(NO_FAULTS);
 
         assertThat(String.join(" ", indexes)).isEqualTo(expectedIndexes);
+    }
+
+    /** A branch that a crash prevents must not change the replicas of the others, since the search predicts those. */
+    @Test
+    void crashBeforeABranchKeepsThePredictions() {
+        Handler read = context -> context.call("database", 10);
+        Handler delayedRead = context -> {
+            context.sleep(1);
+            return read.handle(context);
+        };
+        LocalResult result = new LocalCampaign(() -> new SimulationTarget(simulation -> simulation
+                        .addService("database", 3, context -> "ok")
+                        .addService(
+                                "shop",
+                                3,
+                                context -> context.runParallel(delayedRead, read, read, read)
+                                                .contains("ok")
+                                        ? "ok"
+                                        : "error")
+                        .setClient(
+                                context -> Retry.ofDefaults("shop").executeSupplier(() -> context.call("shop", 100)))))
+                .setFilter(new FaultFilter(List.of(FaultKind.CRASH, FaultKind.CRASH_BEFORE), List.of(), List.of()))
+                .setMaxFaults(2)
+                .run();
+
+        assertThat(result.verdict()).as("%s", result).isEqualTo(LocalResult.Verdict.NO_BUG);
+        assertThat(result.notices()).isEmpty();
     }
 
     @Test
@@ -117,7 +153,18 @@ class CallContextTest {
 
     private static void performStep(CallContext context, String step) {
         try {
-            switch (step) {
+            List<String> words = List.of(step.split(":"));
+            switch (words.get(0)) {
+                case "parallel" ->
+                    context.runParallel(words.stream()
+                            .skip(1)
+                            .<Handler>map(input -> branch -> branch.call("bank", input, 10))
+                            .toArray(Handler[]::new));
+                case "catching" ->
+                    context.runWithDeadline(100, branch -> {
+                        performStep(branch, "call");
+                        return "miss";
+                    });
                 case "branch" -> context.runWithDeadline(100, branch -> branch.call("bank", "error", 10));
                 case "unrelated" -> context.runParallel(branch -> "error");
                 default -> context.call("bank", step.equals("success") ? "ok" : "error", 10);

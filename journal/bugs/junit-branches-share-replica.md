@@ -1,0 +1,10 @@
+# Attempts in branches went to the same replica
+
+- **Found by:** an independent model tester.
+- **Symptom:** Two parallel charges passed although each replica deduplicated only in its own memory. A correct quorum read got a finding, and so did a retry after a branch that had caught its failure.
+- **Cause:** Each branch copied its handler's rotation, which moved on only after a failed stage.
+- **Fix:** The attempts that a branch makes before it sees any result count for the later branches and for the handler. The handler's behaviour determines them, so the search still predicts the replicas.
+- **What failed:** A branch that `crash-before` prevents made no attempt, so the later ones moved to other replicas, and the search lost its predictions. Such a branch now runs once in a pass that does not count. For the same reason an attempt
+  after a sleep does not count for the later branches. An offset by the branch's index was rejected on paper: it moves calls of different services, and sends `runParallel(read, other, read)` to one of two replicas.
+- **Cost:** Findings and `replay` sets can name other replicas than before. A stage whose branches must all succeed now meets every replica, so retrying it whole no longer avoids a crashed one.
+- **Test:** In `CallContextTest`, `eachAttemptGoesToTheNextReplica` and `crashBeforeABranchKeepsThePredictions`. `RandomProgramsTest` passed with 100 seeds.
