@@ -1,10 +1,11 @@
 package org.ldfi.simulation;
 
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends a crashed handler without its {@code finally} blocks. All handlers share one thread, so what such a block would release on that thread is recorded
+ * Ends a crashed handler without its {@code finally} blocks. All handlers share one thread, so the locks that such a block would release are recorded
  * here. It is public only for instrumented code.
  */
 public final class CrashHooks {
@@ -21,33 +22,32 @@ public final class CrashHooks {
     /** Records that the running handler holds {@code lock} if {@code isAcquired}, and returns {@code isAcquired}. */
     public static boolean recordLock(Lock lock, boolean isAcquired) {
         CallContext context = SimulationRun.CURRENT_CONTEXT.get();
-        if (context != null && isAcquired) {
+        if (context != null && isAcquired && isThreadLock(lock)) {
             context.getRun().crashes.addResource(context, lock, () -> releaseLock(lock));
         }
         return isAcquired;
     }
 
-    public static void recordUnlock(Lock lock) {
+    /** Call it before {@code lock} is released. */
+    public static void recordUnlock(@Nullable Lock lock) {
         CallContext context = SimulationRun.CURRENT_CONTEXT.get();
-        if (context != null) {
+        if (context != null && lock != null && isThreadLock(lock)) {
             context.getRun().crashes.removeResource(lock);
+        } else {
+            checkCrash();
         }
     }
 
-    /** Call it before {@code variable} is set. */
-    public static <T extends @Nullable Object> void recordThreadLocal(ThreadLocal<T> variable) {
-        CallContext context = SimulationRun.CURRENT_CONTEXT.get();
-        if (context != null && context.getRun().crashes.isPossible) {
-            T formerValue = variable.get();
-            context.getRun().crashes.addResource(context, variable, () -> variable.set(formerValue));
-        }
+    /** Any other lock stands for a remote one, which a crash leaves held. */
+    private static boolean isThreadLock(Lock lock) {
+        return lock instanceof ReentrantLock || lock.getClass().getClassLoader() == null;
     }
 
     private static void releaseLock(Lock lock) {
         try {
             lock.unlock();
-        } catch (IllegalMonitorStateException e) {
-            // A library or a method reference has released it, without a hook.
+        } catch (IllegalMonitorStateException | MidRunCrashes.CrashError e) {
+            // A library or a method reference has released it without a hook, or a subclass has used its context.
         }
     }
 }

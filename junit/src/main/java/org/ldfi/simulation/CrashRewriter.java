@@ -3,28 +3,31 @@ package org.ldfi.simulation;
 import static org.ldfi.simulation.ClassRewriter.callHook;
 import static org.ldfi.simulation.ClassRewriter.createList;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.objectweb.asm.ConstantDynamic;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** Inserts calls of {@link CrashHooks} into one method of the project. */
 final class CrashRewriter {
+    private static final int PROBE_LENGTH = 4;
     private static final String LOCK = "Ljava/util/concurrent/locks/Lock;";
     private static final Set<String> ERROR_TYPES = Set.of("java/lang/Throwable", "java/lang/Error");
     private static final Pattern LOCK_CLASS =
             Pattern.compile("java/util/concurrent/locks/(Lock|ReentrantLock|ReentrantReadWriteLock\\$\\w+Lock)");
-    private static final Pattern THREAD_LOCAL_CLASS = Pattern.compile("java/lang/(Inheritable)?ThreadLocal");
 
     /** These change only the state of the thread, which later handlers use too. */
     private static final Pattern THREAD_STATE_METHOD = Pattern.compile(
@@ -33,10 +36,37 @@ final class CrashRewriter {
 
     private final MethodNode method;
     private final InsnList code;
+    private final Set<AbstractInsnNode> probeInstructions;
 
     private CrashRewriter(MethodNode method) {
         this.method = method;
         this.code = method.instructions;
+        this.probeInstructions = findProbeInstructions(code);
+    }
+
+    /** JaCoCo begins a method by storing its array of probes in a variable. Each probe is four instructions that set an element of it. */
+    private static Set<AbstractInsnNode> findProbeInstructions(InsnList code) {
+        AbstractInsnNode first = code.getFirst();
+        Set<AbstractInsnNode> instructions = new HashSet<>();
+        if (!(first instanceof MethodInsnNode call && call.name.equals("$jacocoInit"))
+                && !(first instanceof LdcInsnNode load
+                        && load.cst instanceof ConstantDynamic constant
+                        && constant.getName().equals("$jacocoData"))) {
+            return instructions;
+        }
+        AbstractInsnNode store = first.getNext().getOpcode() == Opcodes.CHECKCAST
+                ? first.getNext().getNext()
+                : first.getNext();
+        for (AbstractInsnNode instruction : code) {
+            if (instruction.getOpcode() == Opcodes.ALOAD
+                    && store instanceof VarInsnNode array
+                    && ((VarInsnNode) instruction).var == array.var) {
+                Stream.iterate(instruction, AbstractInsnNode::getNext)
+                        .limit(PROBE_LENGTH)
+                        .forEach(instructions::add);
+            }
+        }
+        return instructions;
     }
 
     /** Returns whether {@code method} has changed. It must have no other hooks yet. */
@@ -53,8 +83,10 @@ final class CrashRewriter {
         blockStarts.forEach(
                 start -> method.instructions.insertBefore(start, callHook(CrashHooks.class, "checkCrash", "()V")));
         for (AbstractInsnNode instruction : method.instructions.toArray()) {
-            if (instruction instanceof MethodInsnNode call && call.getOpcode() != Opcodes.INVOKESPECIAL) {
-                rewriter.rewriteCall(call);
+            if (instruction instanceof MethodInsnNode call
+                    && call.getOpcode() != Opcodes.INVOKESPECIAL
+                    && LOCK_CLASS.matcher(call.owner).matches()) {
+                rewriter.rewriteLockCall(call);
             }
         }
         return method.instructions.size() > formerSize;
@@ -64,7 +96,7 @@ final class CrashRewriter {
     private boolean hasEffects(LabelNode handler) {
         List<AbstractInsnNode> instructions = Stream.<AbstractInsnNode>iterate(
                         handler, Objects::nonNull, AbstractInsnNode::getNext)
-                .filter(instruction -> instruction.getOpcode() >= 0)
+                .filter(instruction -> instruction.getOpcode() >= 0 && !probeInstructions.contains(instruction))
                 .takeWhile(instruction -> instruction.getOpcode() != Opcodes.ATHROW)
                 .toList();
         if (instructions.isEmpty()
@@ -107,26 +139,20 @@ final class CrashRewriter {
                         && index < code.indexOf(block.end));
     }
 
-    private void rewriteCall(MethodInsnNode call) {
-        if (call.name.equals("set") && THREAD_LOCAL_CLASS.matcher(call.owner).matches()) {
-            code.insertBefore(
-                    call,
-                    createList(
-                            new InsnNode(Opcodes.DUP2),
-                            new InsnNode(Opcodes.POP),
-                            callHook(CrashHooks.class, "recordThreadLocal", "(Ljava/lang/ThreadLocal;)V")));
-        } else if (LOCK_CLASS.matcher(call.owner).matches()) {
-            rewriteLockCall(call);
-        }
-    }
-
     private void rewriteLockCall(MethodInsnNode call) {
         MethodInsnNode recordLock = callHook(CrashHooks.class, "recordLock", "(" + LOCK + "Z)Z");
         switch (call.name) {
             case "lock", "lockInterruptibly" ->
                 code.insert(call, createList(new InsnNode(Opcodes.ICONST_1), recordLock, new InsnNode(Opcodes.POP)));
             case "tryLock" -> code.insert(call, recordLock);
-            case "unlock" -> code.insert(call, callHook(CrashHooks.class, "recordUnlock", "(" + LOCK + ")V"));
+            case "unlock" -> {
+                code.insertBefore(
+                        call,
+                        createList(
+                                new InsnNode(Opcodes.DUP),
+                                callHook(CrashHooks.class, "recordUnlock", "(" + LOCK + ")V")));
+                return;
+            }
             default -> {
                 return;
             }

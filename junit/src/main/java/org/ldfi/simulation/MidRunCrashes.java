@@ -53,6 +53,14 @@ final class MidRunCrashes {
                 : OptionalLong.empty();
     }
 
+    /** Begins the invocation {@code holder}. */
+    void saveThreadLocals(CallContext holder) {
+        if (isPossible) {
+            ThreadLocalSnapshot snapshot = new ThreadLocalSnapshot();
+            addResource(holder, snapshot, snapshot::restoreValues);
+        }
+    }
+
     /** Makes a crash of {@code holder} run {@code release}, until {@link #removeResource}. */
     void addResource(CallContext holder, Object resource, Runnable release) {
         if (isPossible) {

@@ -241,6 +241,7 @@ final class SimulationRun {
         CallContext outerContext = CURRENT_CONTEXT.get();
         CURRENT_CONTEXT.set(context);
         try {
+            crashes.saveThreadLocals(context);
             context.resumeHandler("");
             return new Response(String.valueOf(handler.handle(context)), null);
         } catch (CrashError e) {

@@ -2,14 +2,23 @@ package org.ldfi.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.mockito.Mockito.atLeastOnce;
+import static org.mockito.Mockito.mock;
+import static org.mockito.Mockito.never;
+import static org.mockito.Mockito.verify;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +30,9 @@ import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Outcome;
 import org.ldfi.model.Request;
+import org.objectweb.asm.Label;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.MethodNode;
 
 class MidRunCrashesTest {
     /** The slow call runs first, so only a further pass shows it the crash that the fast call causes. */
@@ -186,6 +198,69 @@ class MidRunCrashesTest {
         assertThat(readWriteLock.getReadLockCount()).isZero();
         assertThat(stampedLock.isWriteLocked()).isFalse();
         assertThat(tenant.get()).isEqualTo("caller");
+    }
+
+    @Test
+    void crashRestoresThreadLocalsWithoutTheirInitializers() {
+        ThreadLocal<String> tenant = ThreadLocal.withInitial(() -> {
+            throw new IllegalStateException("no tenant");
+        });
+        ThreadLocal<String> locale = new InheritableThreadLocal<>();
+        ThreadLocal<Deque<String>> scopes = ThreadLocal.withInitial(ArrayDeque::new);
+        scopes.get().push("caller");
+
+        assertThat(listEventsUnderCrash((context, events) -> {
+                    tenant.set("shop");
+                    // As in a library, the project's class has no call of set.
+                    Optional.of("de").ifPresent(locale::set);
+                    scopes.get().push("shop");
+                    events.add("entered");
+                    context.incrementCounter("orders");
+                }))
+                .containsOnly("entered");
+
+        assertThatThrownBy(tenant::get).hasMessage("no tenant");
+        assertThat(locale.get()).isNull();
+        assertThat(scopes.get()).containsExactly("caller");
+    }
+
+    @Test
+    void crashLeavesALockOfTheProjectHeld() {
+        Lock remoteLock = mock(Lock.class);
+
+        listEventsUnderCrash((context, events) -> {
+            remoteLock.lock();
+            try {
+                context.incrementCounter("orders");
+            } finally {
+                remoteLock.unlock();
+            }
+        });
+
+        verify(remoteLock, atLeastOnce()).lock();
+        verify(remoteLock, never()).unlock();
+    }
+
+    /** The instructions are those of JaCoCo 0.8.12 for an empty {@code finally} block. Only an array of probes is no effect. */
+    @ParameterizedTest
+    @CsvSource({"$jacocoInit, false", "getFlags, true"})
+    void coverageProbeIsNoEffectOfABlock(String arraySource, boolean isSkipped) {
+        MethodNode method = new MethodNode();
+        Label start = new Label();
+        Label handler = new Label();
+        method.visitTryCatchBlock(start, handler, handler, null);
+        method.visitMethodInsn(Opcodes.INVOKESTATIC, "Shop", arraySource, "()[Z", false);
+        method.visitVarInsn(Opcodes.ASTORE, 0);
+        method.visitLabel(start);
+        method.visitInsn(Opcodes.RETURN);
+        method.visitLabel(handler);
+        method.visitVarInsn(Opcodes.ASTORE, 1);
+        method.visitVarInsn(Opcodes.ALOAD, 1);
+        method.visitVarInsn(Opcodes.ALOAD, 0);
+        IntStream.of(Opcodes.ICONST_0, Opcodes.ICONST_1, Opcodes.BASTORE, Opcodes.ATHROW)
+                .forEach(method::visitInsn);
+
+        assertThat(CrashRewriter.rewriteMethod(method)).isEqualTo(isSkipped);
     }
 
     /** The JDK closes the inner stream in an exception handler of its own. */
