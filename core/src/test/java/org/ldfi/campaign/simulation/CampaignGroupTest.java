@@ -111,7 +111,7 @@ class CampaignGroupTest {
     @Test
     void theKeyOfACancelledPartIsRefusedForAnotherTarget() {
         long id = defineGroup("night", 2, 0).submitAllParts(false);
-        client.cancelCampaign(id);
+        client.cancelGroup(id);
         CampaignDefinition.Builder other =
                 cluster.defineCampaign("night#part-1", Meshes.createFanOut(2), 2, SearchOptions.Mode.GUARDED);
 
