@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.cli.mesh.LocalHostPool;
 import org.ldfi.mesh.MeshLimits;
@@ -37,7 +38,7 @@ public final class TargetOptions {
             names = "--experiment-timeout",
             paramLabel = "D",
             description = "How long --target-command may take for one experiment. Default: 5m.")
-    private Duration experimentTimeout = TargetSpec.Command.DEFAULT_TIMEOUT;
+    private @Nullable Duration experimentTimeout;
 
     @Option(
             names = "--mesh-processes",
@@ -99,6 +100,10 @@ public final class TargetOptions {
             throw new InputException(
                     "--mesh-processes does not apply to a cluster; start 'ldfi mesh host' processes and list them with 'ldfi mesh register-hosts'");
         }
+        if (experimentTimeout != null && command == null) {
+            throw new InputException(
+                    "--experiment-timeout needs --target-command; for a registered command, give it to 'ldfi cluster register-target'");
+        }
     }
 
     /** Refuses the options that cannot apply to a campaign with several parts. */
@@ -111,7 +116,7 @@ public final class TargetOptions {
 
     /** Returns the chosen target, or null if the arguments name none. */
     public @Nullable TargetSpec findSpec() {
-        if (experimentTimeout.isZero()) {
+        if (experimentTimeout != null && experimentTimeout.isZero()) {
             throw new InputException("--experiment-timeout is 0; expected at least 1ms");
         }
         boolean isPlain = evidence == EvidenceKind.PLAIN;
@@ -132,7 +137,8 @@ public final class TargetOptions {
             specs.add(isPlain ? new TargetSpec.PlainMesh(mesh, noisePercent) : mesh);
         }
         if (command != null) {
-            specs.add(TargetSpec.Command.of(command, experimentTimeout));
+            specs.add(TargetSpec.Command.of(
+                    command, Objects.requireNonNullElse(experimentTimeout, TargetSpec.Command.DEFAULT_TIMEOUT)));
         }
         if (servicesFile != null) {
             specs.add(TargetSpec.HttpServices.read(servicesFile));

@@ -94,6 +94,13 @@ class ClusterBuildsIT {
     }
 
     @Test
+    void theTimeoutOfARegisteredCommandBelongsToItsRegistration() {
+        registerTarget("timed", "--target-command", CORRECT_COMMAND, "--experiment-timeout=10m");
+
+        runCampaign("timed", "--experiment-timeout=20m").assertRefused("--experiment-timeout", "register-target");
+    }
+
+    @Test
     void aCampaignWithoutAVersionDoesNotResume() {
         registerTarget("unversioned", "--target-command", CORRECT_COMMAND + " | sed -u 's/\"version\"/\"ignored\"/'");
         runCampaign("unversioned", "--max-experiments=1").assertExitCode(ExitCode.INCOMPLETE);
