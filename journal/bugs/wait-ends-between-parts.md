@@ -6,3 +6,6 @@
 - **Fix:** `run` sends the leader a heartbeat. For 10 s after one, an incomplete campaign that is not cancelled counts as running. So
   `wait` ends up to 10 s later after a `run` was killed.
 - **Test:** `ClusterGroupsIT`, `CampaignGroupTest.aGroupIsDrivenUntilItsClientFinishesOrFallsSilent`.
+
+**The first fix was incomplete.** A model tester read that a new leader has no heartbeat for about a second, so `wait` could still end. It now starts with 10 s for each campaign that lacks parts
+(`CampaignGroupTest.aNewLeaderAwaitsTheHeartbeatOfAGroupWithMissingParts`). A campaign whose `run` is dead then shows as running for that long after an election.

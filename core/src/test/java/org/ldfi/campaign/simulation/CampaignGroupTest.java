@@ -162,6 +162,22 @@ class CampaignGroupTest {
         assertThat(client.getGroup(id).isDriven()).isFalse();
     }
 
+    @Test
+    void aNewLeaderAwaitsTheHeartbeatOfAGroupWithMissingParts() {
+        SimulatedGroup group = defineGroup("night", 2, 0);
+        long id =
+                group.createSubmitter(true).submitPart(0, group.parts().get(0)).getCampaignId();
+        long submittedId = defineGroup("submitted", 2, 0).submitAllParts(false);
+        client.sendHeartbeat("night", true);
+
+        cluster.getLeader().restart();
+
+        assertThat(client.getGroup(id).isDriven()).isTrue();
+        assertThat(client.getGroup(submittedId).isDriven()).isFalse();
+        cluster.simulator.runFor(10_000);
+        assertThat(client.getGroup(id).isDriven()).isFalse();
+    }
+
     private void endCampaignAfter(long delayMs, String key) {
         cluster.simulator.runFor(delayMs);
         client.cancelGroup(client.submitCampaign(definePart(key, 0)).getCampaignId());
