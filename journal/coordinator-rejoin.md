@@ -73,6 +73,13 @@ partition. Three ways around it were considered, and none was built:
 | Shrink the voters to two while one is missing | Then the loss of either survivor stops the cluster even after the third returns. |
 | Keep the last term and index in `/dev/shm`, as a witness that the disk is current | It needs a hook before every reply of Ratis, does not help after a reboot, and is wrong if the disk has run on another machine meanwhile. |
 
+**Tried: let a majority rejoin.** The restarted coordinator took the most advanced of the two logs, as plain Raft would. The expected failure `RejoinRuleTest.oneOfThreeCoordinatorsRestartsWhileAnotherIsDead` then passed,
+but `noCoordinatorStartsWithoutTheCommittedEntryAndItsTerm` lost a committed entry at seed 7 with three coordinators. `RepairSimulationTest` passed with that rule, so it does not guard this case.
+
+**No rule can do better.** Let A restart, B run and C be silent, with A and B at entry 10. In one history C is dead. In the other, A and C acknowledged entry 11 while B was cut off; then A came back with an old disk, and the partition moved to C.
+One old disk and a partition are both within the promises. A and B hold the same bytes and get the same messages in both, so if they elect a leader in the first, they lose entry 11 in the second. A crash of the leader during a
+[replacement](standby-coordinators.md#what-remains) is the same case: one voter is dead, a second restarts, and the standby does not vote yet.
+
 Starting the dead coordinator with an empty disk ends the wait, and five coordinators do not have it.
 
 ## Other things that Ratis does not do
