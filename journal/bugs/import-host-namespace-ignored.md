@@ -5,3 +5,13 @@
 - **Cause:** Hosts were compared without their namespaces.
 - **Fix:** `ServiceHost` keeps the namespace. A rule for another namespace does not apply if the manifests declare the called Service. Otherwise it may apply, since the traces can be from a copy of the manifests, and the call gets the less tolerant values. A declared Service without a workload in its namespace gets no failover.
 - **Test:** `RequestedHostTest.theNamespaceOfTheHostSelectsTheRoute`, which failed before the fix.
+
+**Three regressions,** all false passes, found by another model tester. The first version decided too much from a namespace.
+
+| case | cause | fix |
+| --- | --- | --- |
+| A route's short destination lost its DestinationRule. | It was resolved in the caller's namespace. | It gets that of its VirtualService. |
+| A call through an ExternalName lost its route. | The alias counted as a Service of its own. | It does not, and a short host never excludes a rule. |
+| Traces from `staging` lost the primary's Service of `prod`. | Services of other namespaces were dropped. | They are dropped only if the called one is declared. |
+
+The tests are `aNamesakeBesideTheCallerHidesNoRule` and `tracesFromACopyOfTheManifestsKeepTheirService`.

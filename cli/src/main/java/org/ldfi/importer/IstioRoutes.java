@@ -158,14 +158,15 @@ final class IstioRoutes {
     }
 
     /** Returns the destinations of {@code route} that may lead to {@code service}, which are all with a weight if none has its name. */
-    List<Destination> listDestinations(ConfigNode route, String service) {
+    List<Destination> listDestinations(ConfigNode route, String namespace, String service) {
         List<ConfigNode> items = route.listItems("route");
         List<Destination> destinations = new ArrayList<>();
         for (ConfigNode item : items) {
             item.ignoreKeys("headers");
             item.findNode("destination").ifPresent(node -> node.ignoreKeys("port"));
-            Destination destination =
-                    new Destination(item.getText("destination", "host"), item.getText("destination", "subset"));
+            Destination destination = new Destination(
+                    ServiceHost.addNamespace(item.getText("destination", "host"), namespace),
+                    item.getText("destination", "subset"));
             if (item.findCount("weight").orElse(0) > 0 || items.size() == 1) {
                 destinations.add(destination);
             }

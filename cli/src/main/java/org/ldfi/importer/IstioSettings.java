@@ -120,7 +120,7 @@ final class IstioSettings implements CallPolicy.Source {
             if (selectedRoutes.isEmpty()) {
                 forwardings.add(new Forwarding(resource, Optional.empty(), false, Destination.DEFAULT));
             }
-            selectedRoutes.forEach(route -> routes.listDestinations(route, service)
+            selectedRoutes.forEach(route -> routes.listDestinations(route, Workload.getNamespace(resource), service)
                     .forEach(destination -> forwardings.add(
                             new Forwarding(route, Optional.of(route), !route.hasNode("delegate"), destination))));
             selectedRoutes.forEach(route -> route.findNode("delegate").ifPresent(ConfigNode::markUnread));
@@ -195,7 +195,7 @@ final class IstioSettings implements CallPolicy.Source {
                                 + ": no DestinationRule and workload give the replicas of this route's subset, so its retries do not fail over");
             }
             Set<String> hosts = forwarding.destination().listHosts(call);
-            if (cluster.hasUnknownPods(call, hosts)) {
+            if (cluster.hasUnknownPods(call.callee().service(), hosts)) {
                 hasKnownReplicas = false;
                 omissions.add("no workload is in the namespace of " + String.join(" and ", new TreeSet<>(hosts))
                         + ", so the retries of " + call.caller() + " do not fail over");

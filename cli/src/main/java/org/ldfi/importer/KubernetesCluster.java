@@ -155,32 +155,33 @@ final class KubernetesCluster {
                 .orElse(resources);
     }
 
+    /** The traces may be from a copy of the manifests in a namespace that they do not declare. */
     private List<ConfigNode> listNamedServices(Set<String> hosts) {
         return hosts.stream()
                 .flatMap(host -> ServiceHost.parse(host).stream())
                 .flatMap(host -> serviceResourcesByName.getOrDefault(host.name(), List.of()).stream()
-                        .filter(resource -> host.mayBeInNamespace(Workload.getNamespace(resource))))
+                        .filter(resource ->
+                                host.mayBeInNamespace(Workload.getNamespace(resource)) || !isDeclared(host)))
                 .toList();
     }
 
-    /** Returns the namespace of the Service that {@code caller} reaches at {@code host}, if a manifest declares it. */
-    private Optional<String> findDeclaredNamespace(String caller, ServiceHost host) {
-        return serviceResourcesByName.getOrDefault(host.name(), List.of()).stream()
+    /** Returns the namespaces with a Service called {@code name}. An ExternalName is only an alias of another host. */
+    private Stream<String> listServiceNamespaces(String name) {
+        return serviceResourcesByName.getOrDefault(name, List.of()).stream()
+                .filter(resource -> !resource.getText("spec", "type").equals("ExternalName"))
                 .map(Workload::getNamespace)
-                .filter(namespace -> host.namespace().isEmpty()
-                        ? matchNamespace(caller, namespace) == Match.YES
-                        : host.namespace().equals(namespace))
-                .findFirst();
+                .filter(namespace -> !namespace.isEmpty());
     }
 
-    /** Returns whether the manifests have the callee's pods only in other namespaces than a Service that {@code hosts} name. */
-    boolean hasUnknownPods(TracedCall call, Set<String> hosts) {
+    private boolean isDeclared(ServiceHost host) {
+        return listServiceNamespaces(host.name()).anyMatch(host.namespace()::equals);
+    }
+
+    /** Returns whether the manifests have the pods of {@code service} only in other namespaces than a Service that {@code hosts} name. */
+    boolean hasUnknownPods(String service, Set<String> hosts) {
         return hosts.stream()
-                .flatMap(host -> ServiceHost.parse(host)
-                        .filter(parsed -> !parsed.namespace().isEmpty())
-                        .stream())
-                .flatMap(host -> findDeclaredNamespace(call.caller(), host).stream())
-                .anyMatch(namespace -> matchNamespace(call.callee().service(), namespace) == Match.NO);
+                .flatMap(host -> ServiceHost.parse(host).stream())
+                .anyMatch(host -> isDeclared(host) && matchNamespace(service, host.namespace()) == Match.NO);
     }
 
     /** Returns the labels that the pods behind {@code hosts} may have to have, with {@code labels} among them. */
@@ -261,17 +262,20 @@ final class KubernetesCluster {
         }));
     }
 
-    /** Compares two hosts with one name. The traces may be from a copy of the manifests in a namespace that they do not declare. */
+    /** Compares two hosts with one name. Only a host that names the namespace of a declared Service excludes the rules of another. */
     private Match matchHostNamespace(String caller, String calledHost, String host, String ruleNamespace) {
-        String namespace = ServiceHost.parse(host)
-                .map(parsed -> parsed.namespace().isEmpty() ? ruleNamespace : parsed.namespace())
+        String namespace = ServiceHost.parse(ServiceHost.addNamespace(host, ruleNamespace))
+                .map(ServiceHost::namespace)
                 .orElse("");
-        return ServiceHost.parse(calledHost)
-                .filter(called -> !namespace.isEmpty())
-                .map(called -> findDeclaredNamespace(caller, called)
-                        .map(declared -> Match.of(declared.equals(namespace)))
-                        .orElse(called.mayBeInNamespace(namespace) ? Match.YES : Match.MAYBE))
-                .orElse(Match.YES);
+        ServiceHost called = ServiceHost.parse(calledHost).orElse(null);
+        if (called == null || namespace.isEmpty() || called.namespace().equals(namespace)) {
+            return Match.YES;
+        } else if (!called.namespace().isEmpty()) {
+            return isDeclared(called) ? Match.NO : Match.MAYBE;
+        }
+        boolean hasLocalNamesake = listServiceNamespaces(called.name())
+                .anyMatch(other -> !other.equals(namespace) && matchNamespace(caller, other) == Match.YES);
+        return hasLocalNamesake ? Match.MAYBE : Match.YES;
     }
 
     /** Returns the Services and workloads of {@code service}. */

@@ -21,6 +21,11 @@ record ServiceHost(String name, String namespace) {
                 : Optional.empty();
     }
 
+    /** Completes a short {@code host} as Istio does for a rule in {@code namespace}, which may be empty. */
+    static String addNamespace(String host, String namespace) {
+        return host.isEmpty() || host.contains(".") || namespace.isEmpty() ? host : host + "." + namespace + ".svc";
+    }
+
     boolean mayBeInNamespace(String otherNamespace) {
         return namespace.isEmpty() || otherNamespace.isEmpty() || namespace.equals(otherNamespace);
     }

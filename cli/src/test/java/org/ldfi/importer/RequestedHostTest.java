@@ -113,7 +113,7 @@ class RequestedHostTest {
             bank                          | bank.prod.svc.cluster.local   | attempts: 5  # configured; failover: true
             bank.legacy.svc.cluster.local | bank.prod.svc.cluster.local   | !attempts: 5; !failover: true
             bank.legacy                   | bank                          | !attempts: 5; !failover: true
-            bank                          | bank.legacy.svc.cluster.local | !attempts: 5; !assumed from
+            bank                          | bank.legacy.svc.cluster.local | !attempts: 5
             bank.staging                  | bank.prod.svc.cluster.local   | !attempts: 5; assumed from
             """)
     void theNamespaceOfTheHostSelectsTheRoute(String host, String routeHost, String expectedParts) {
@@ -156,10 +156,46 @@ class RequestedHostTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            bank.prod  | selector: {app: other}                                     | attempts: 5  # configured; failover: false; !assumed from
+            bank       | type: ExternalName, externalName: bank.prod.svc.cluster.local | attempts: 5  # configured; failover: false
+            bank.front | type: ExternalName, externalName: bank.prod.svc.cluster.local | !failover: true; assumed from
+            """)
+    void aNamesakeBesideTheCallerHidesNoRule(String host, String namesakeSpec, String expectedParts) {
+        createSources(host, "bank")
+                .addConfig(
+                        "k8s.yaml",
+                        "{kind: Deployment, metadata: {name: shop, namespace: front}}",
+                        BANK.replace("{name: bank}", "{name: bank, namespace: prod}"),
+                        SERVICE.formatted("bank, namespace: prod", "type: ClusterIP"),
+                        "{kind: Service, metadata: {name: bank, namespace: front}, spec: {" + namesakeSpec + "}}",
+                        """
+                        {kind: VirtualService, metadata: {namespace: prod}, spec: {hosts: [bank],
+                         http: [{route: [{destination: {host: bank}}], retries: {attempts: 4}}]}}""",
+                        """
+                        {kind: DestinationRule, metadata: {namespace: prod},
+                         spec: {host: bank, trafficPolicy: {loadBalancer: {consistentHash: {useSourceIp: true}}}}}""")
+                .assertMesh(expectedParts);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"primary.prod", "primary.staging", "primary.staging.svc.cluster.local"})
+    void tracesFromACopyOfTheManifestsKeepTheirService(String host) {
+        createSources(host, "bank")
+                .addConfig(
+                        "k8s.yaml",
+                        BANK,
+                        SERVICE.formatted("bank, namespace: prod", "type: ClusterIP"),
+                        "{kind: Service, metadata: {name: primary, namespace: prod}, spec: {selector: {app: bank, role: primary}}}")
+                .assertMesh("replicas: 1  # assumed from; !replicas: 3");
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "api.example.com, attempts: 5",
-        "api.test, attempts: 5",
         "api.prod, !attempts: 5",
+        "api.staging, !attempts: 5",
+        "api.staging.svc.cluster.local, !attempts: 5",
         "api.prod.svc.cluster.local, !attempts: 5"
     })
     void onlyAHostInTheClusterHasTheServiceOfItsFirstLabel(String host, String expectedParts) {
