@@ -65,6 +65,7 @@ public final class ExternalTarget implements Target {
     /** The id of the first question of the current process. */
     private long firstId;
 
+    private long startAllowanceMs;
     private int startGeneration;
     private boolean offersProbes;
     private List<String> declaredKinds = List.of();
@@ -93,8 +94,8 @@ public final class ExternalTarget implements Target {
     @Override
     public Evidence run(Experiment experiment) throws TargetException {
         long startMs = retainedState.getTimeMs();
-        if (retainedState.needsNewProcess()) {
-            stopProcess();
+        if (lastId > 0 && retainedState.needsNewProcess()) {
+            replaceProcess();
         }
         Evidence evidence = runOnce(experiment);
         long endMs = retainedState.getTimeMs();
@@ -108,12 +109,18 @@ public final class ExternalTarget implements Target {
             return evidence;
         }
         try {
-            stopProcess();
+            replaceProcess();
             lastId = 0;
             return RetainedStateCheck.compareRuns(experiment, evidence, runOnce(experiment));
         } finally {
             retainedState.recordRepeat(endMs - startMs, retainedState.getTimeMs() - endMs);
         }
+    }
+
+    /** The next experiment would have met its timeout in the used process, so the start must not count against it. */
+    private void replaceProcess() {
+        stopProcess();
+        startAllowanceMs = retainedState.getStartAllowanceMs();
     }
 
     private Evidence runOnce(Experiment experiment) throws TargetException {
@@ -182,8 +189,10 @@ public final class ExternalTarget implements Target {
     }
 
     private Answer askProcess(LongFunction<byte[]> question, @Nullable FaultSet faults) throws TargetException {
+        long timeoutMs = timeout.plusMillis(startAllowanceMs).toMillis();
+        startAllowanceMs = 0;
         try {
-            return submitQuestion(question, faults).get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+            return submitQuestion(question, faults).get(timeoutMs, TimeUnit.MILLISECONDS);
         } catch (TimeoutException e) {
             close();
             throw new TargetException("the target gave no answer within " + timeout.toMillis() + " ms");
@@ -223,6 +232,12 @@ public final class ExternalTarget implements Target {
         CompletableFuture<Optional<Answer>> answer = current.answers().expectAnswer(id, faults);
         if (isNewProcess) {
             pipeExecutor.execute(current.answers()::readLines);
+            CompletableFuture.delayedExecutor(RetainedStateCheck.READ_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    .execute(() -> {
+                        if (!answer.isDone() && ProcessTable.hasUnreadInput(process)) {
+                            retainedState.recordSlowStart();
+                        }
+                    });
         }
         pipeExecutor.execute(() -> writeQuestion(process, line));
         // A process that has closed its output and keeps running reaches the experiment timeout.

@@ -99,6 +99,15 @@ public final class ProcessTable {
                 .isPresent();
     }
 
+    /** Returns whether the pipe to {@code process} holds bytes, or false outside Linux. */
+    static boolean hasUnreadInput(Process process) {
+        try (InputStream input = new FileInputStream(new File(PROC_DIRECTORY, process.pid() + "/fd/0"))) {
+            return input.available() > 0;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     /** Returns the result of a scan that started after {@code requestNanos}. */
     private static synchronized List<Entry> getTableAfter(long requestNanos) {
         if (scanStartNanos - requestNanos <= 0) {

@@ -19,9 +19,11 @@ import org.ldfi.model.Judgement;
  * longer than the start of a process. A slow pass is always repeated. That doubles its round, so the next experiments run in new processes at once.
  */
 final class RetainedStateCheck {
+    static final long READ_TIMEOUT_MS = 10_000;
+
     private static final long MAX_QUICK_EXPERIMENT_MS = 1000;
 
-    /** The first answer of a process includes its start. Until a repeat has measured one, it is assumed to take less than this. */
+    /** The first answer of a process includes its start. One that takes longer than this is a slow experiment, unless the process read it late. */
     private static final long MAX_ASSUMED_START_MS = 30_000;
 
     /** No process is reused for this many times the duration of a slow experiment. Only a used process shows whether they are still slow. */
@@ -41,7 +43,8 @@ final class RetainedStateCheck {
     private long spentMs;
     private long processStartMs;
     private long isolationEndMs = Long.MIN_VALUE;
-    private boolean hasAnswer;
+    private long quickestFirstAnswerMs = Long.MAX_VALUE;
+    private boolean hasSlowStart;
     private boolean isInCampaign;
 
     RetainedStateCheck(LongSupplier clockMs) {
@@ -65,12 +68,22 @@ final class RetainedStateCheck {
 
     /** Records that a process has answered its first experiment {@code elapsedMs} after its start. */
     synchronized void recordFirstAnswer(long elapsedMs) {
-        if (!hasAnswer && elapsedMs > MAX_ASSUMED_START_MS) {
+        if (quickestFirstAnswerMs == Long.MAX_VALUE && !hasSlowStart && elapsedMs > MAX_ASSUMED_START_MS) {
             isolationEndMs = getTimeMs() + ISOLATION_FACTOR * elapsedMs;
         } else if (!isSlow(elapsedMs - processStartMs)) {
             isolationEndMs = Long.MIN_VALUE;
         }
-        hasAnswer = true;
+        quickestFirstAnswerMs = Math.min(quickestFirstAnswerMs, elapsedMs);
+    }
+
+    /** Records that a process has not read its first experiment within {@link #READ_TIMEOUT_MS}. */
+    synchronized void recordSlowStart() {
+        hasSlowStart = true;
+    }
+
+    /** Returns the time that an experiment gets beyond its timeout, if this check has made it start a process. */
+    synchronized long getStartAllowanceMs() {
+        return quickestFirstAnswerMs == Long.MAX_VALUE ? 0 : quickestFirstAnswerMs;
     }
 
     /** Returns whether a new process must repeat the pass of {@code faults}, which took {@code elapsedMs} in a used one. */

@@ -8,8 +8,23 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProcessTableTest {
+    @ParameterizedTest
+    @CsvSource({"echo; exec sleep 600, true", "read -r line; echo; exec sleep 600, false"})
+    void inputIsUnreadUntilTheProcessReadsIt(String script, boolean isUnread) throws IOException {
+        try (ProcessTree tree = ProcessTree.start(new ProcessBuilder("sh", "-c", script))) {
+            Process process = tree.getProcess();
+            process.getOutputStream().write('\n');
+            process.getOutputStream().flush();
+            process.inputReader().readLine();
+
+            assertThat(ProcessTable.hasUnreadInput(process)).isEqualTo(isUnread);
+        }
+    }
+
     @Test
     void descendantsThatStartedAfterAnEarlierScanAreListed(@TempDir Path directory) throws IOException {
         Path shell = Files.createSymbolicLink(directory.resolve("a) S 1 (b"), Path.of("/bin/sh"));

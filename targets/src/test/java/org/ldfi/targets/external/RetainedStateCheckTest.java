@@ -107,6 +107,14 @@ class RetainedStateCheckTest {
         assertThat(check.needsNewProcess()).isFalse();
     }
 
+    @Test
+    void firstAnswerAfterASlowStartLetsItsProcessBeReused() {
+        check.recordSlowStart();
+        check.recordFirstAnswer(36_000);
+
+        assertThat(check.needsNewProcess()).isFalse();
+    }
+
     private boolean claimRepeat(long elapsedMs, String... faultIds) {
         return check.claimRepeat(FaultSet.parse(List.of(faultIds)), elapsedMs);
     }
