@@ -5,6 +5,9 @@
 - **Cause:** Each branch copied its handler's rotation, which moved on only after a failed stage.
 - **Fix:** The attempts that a branch makes before it sees any result count for the later branches and for the handler. The handler's behaviour determines them, so the search still predicts the replicas.
 - **What failed:** A branch that `crash-before` prevents made no attempt, so the later ones moved to other replicas, and the search lost its predictions. Such a branch now runs once in a pass that does not count. For the same reason an attempt
-  after a sleep does not count for the later branches. An offset by the branch's index was rejected on paper: it moves calls of different services, and sends `runParallel(read, other, read)` to one of two replicas.
+  counts only for attempts that start no earlier. An offset by the branch's index was rejected on paper: it moves calls of different services, and sends `runParallel(read, other, read)` to one of two replicas.
+- **The first fix broke two retries,** as an independent model tester showed. It counted a delayed attempt that had shared a replica, and it held a service still through failed branches that had called it indirectly. The rotation now takes the
+  numbers that the attempts had, and skips only the replica that has failed. A bulkhead no longer hides an attempt, since a rejection ends the predictions anyway.
+- **Open:** An attempt after the test of an attribute or a breaker does not count (`parallelAttemptsAfterATestGoToSuccessiveReplicas`, an expected failure). A sibling's replica would depend on a result that it has not seen, so such tests would lose their predictions.
 - **Cost:** Findings and `replay` sets can name other replicas than before. A stage whose branches must all succeed now meets every replica, so retrying it whole no longer avoids a crashed one.
 - **Test:** In `CallContextTest`, `eachAttemptGoesToTheNextReplica` and `crashBeforeABranchKeepsThePredictions`. `RandomProgramsTest` passed with 100 seeds.

@@ -45,6 +45,7 @@ public final class CallContext {
     private final List<InitialAttempt> initialAttempts = new ArrayList<>();
 
     private final Step step;
+    private boolean hasSeenResult;
     private int clockReadCount;
     private int stepCount;
     /** A hash of the input and of all that the handler has seen. */
@@ -101,16 +102,18 @@ public final class CallContext {
         String callName = service + position.branchSuffix();
         int number = countName(callName);
         startStep("call-" + service + "-" + number);
+        position.replicas().countEarlierAttempts(span.endMs);
         int replica = position.replicas().getNextNumber(service);
-        if (span.children.isEmpty()) {
-            initialAttempts.add(new InitialAttempt(service, span.endMs));
+        if (!hasSeenResult) {
+            initialAttempts.add(new InitialAttempt(service, replica, span.endMs));
         }
+        endInitialSteps();
         SpanNode attempt = run.performAttempt(
                 new SimulationRun.Attempt(
                         service, input, callName + "@" + number, replica, position, limitDurationMs(timeoutMs)),
                 span.endMs,
                 span.stageCount);
-        position.replicas().recordAttempt(service, FAILED_RESULTS.contains(attempt.result));
+        position.replicas().recordAttempt(service, replica, FAILED_RESULTS.contains(attempt.result));
         return checkResult(addStage(List.of(attempt)).get(0));
     }
 
@@ -127,18 +130,18 @@ public final class CallContext {
         String name = "parallel" + countName("(parallel)");
         List<SpanNode> spans = new ArrayList<>();
         List<List<InitialAttempt>> attemptsByBranch = new ArrayList<>();
-        List<String> earlierServices = new ArrayList<>();
+        List<InitialAttempt> earlierAttempts = new ArrayList<>();
         for (Handler branch : branches) {
             SpanNode child = createBranchSpan(name + "-" + spans.size(), span.stageCount);
             if (hasSteps()) {
                 crashBeforeStep(child);
             }
             if (!child.isTruncated()) {
-                List<InitialAttempt> attempts = runBranch(child, branch, exposesFailure, earlierServices);
+                List<InitialAttempt> attempts = runBranch(child, branch, exposesFailure, earlierAttempts);
                 attemptsByBranch.add(attempts);
-                earlierServices.addAll(listImmediateServices(attempts));
+                earlierAttempts.addAll(attempts);
             } else if (spans.size() + 1 < branches.length) {
-                earlierServices.addAll(listServicesOfSkippedBranch(child.name, branch));
+                earlierAttempts.addAll(listAttemptsOfSkippedBranch(child.name, branch));
             }
             spans.add(child);
         }
@@ -146,19 +149,11 @@ public final class CallContext {
         return spans;
     }
 
-    /** A crash can prevent a later attempt, and must not change the replicas of the other branches. */
-    private List<String> listImmediateServices(List<InitialAttempt> attempts) {
-        return attempts.stream()
-                .filter(attempt -> attempt.startMs() == span.endMs)
-                .map(InitialAttempt::service)
-                .toList();
-    }
-
     /** Runs {@code branch}, which a crash prevents, in a pass that does not count. */
-    private List<String> listServicesOfSkippedBranch(String name, Handler branch) {
+    private List<InitialAttempt> listAttemptsOfSkippedBranch(String name, Handler branch) {
         return run.timeline.computeInExtraPass(
                 position.pathPrefix() + formatBranchBehaviour(name),
-                () -> listImmediateServices(runBranch(createBranchSpan(name, 0), branch, false, List.of())));
+                () -> runBranch(createBranchSpan(name, 0), branch, false, List.of()));
     }
 
     /**
@@ -240,6 +235,7 @@ public final class CallContext {
                 "hasAttribute needs a key and a value, and none may be null");
         SpanKind.AttributeTest test = new SpanKind.AttributeTest(key, List.of(values));
         boolean isMatch = test.matches(run.experiment.request());
+        endInitialSteps();
         addLeaf("attribute", test, String.valueOf(isMatch));
         return isMatch;
     }
@@ -334,6 +330,12 @@ public final class CallContext {
 
     /** Returns whether {@code counter} has at least {@code minCount} additions at strictly earlier times, in any handler. */
     boolean testSharedCounter(String counter, int minCount) {
+        endInitialSteps();
+        return reportSharedCounter(counter, minCount);
+    }
+
+    /** As {@link #testSharedCounter}, for a result that decides nothing in the handler. */
+    boolean reportSharedCounter(String counter, int minCount) {
         boolean isReached = run.timeline.readEvents(counter, createMoment()).size() >= minCount;
         addLeaf("test", new SpanKind.CounterTest(counter, minCount, false), String.valueOf(isReached));
         return isReached;
@@ -386,7 +388,7 @@ public final class CallContext {
 
     /** Returns the initial attempts of {@code branch}. One with mutable captures may tell this handler more than its response. */
     private List<InitialAttempt> runBranch(
-            SpanNode child, Handler branch, boolean exposesFailure, List<String> earlierServices) {
+            SpanNode child, Handler branch, boolean exposesFailure, List<InitialAttempt> earlierAttempts) {
         run.isStructured = run.isStructured && run.sharedObjects.hasOnlyVisibleState(branch);
         CallContext context = run.invokeHandler(
                 branch,
@@ -399,7 +401,7 @@ public final class CallContext {
                         position.replicaSuffix(),
                         position.pathPrefix(),
                         position.branchSuffix() + "." + child.name,
-                        position.replicas().createCopy(earlierServices)));
+                        position.replicas().createCopy(earlierAttempts)));
         if (exposesFailure && child.failure != null) {
             child.result += ": " + Failures.describeChain(child.failure);
             run.isStructured &= !Failures.hasOwnFields(child.failure);
@@ -407,18 +409,28 @@ public final class CallContext {
         return context.initialAttempts;
     }
 
+    /** Call it before a step whose result the handler sees. */
+    private void endInitialSteps() {
+        hasSeenResult = true;
+        position.replicas().countEarlierAttempts(span.endMs);
+        position.replicas().discardPendingAttempts();
+    }
+
     private void addBranchStage(List<SpanNode> branches, List<List<InitialAttempt>> attemptsByBranch) {
-        if (span.children.isEmpty()) {
+        if (!hasSeenResult) {
             attemptsByBranch.forEach(initialAttempts::addAll);
         }
+        endInitialSteps();
         addStage(branches);
         position.replicas()
-                .recordStage(IntStream.range(0, branches.size())
-                        .mapToObj(index -> new ReplicaRotation.Branch(
-                                attemptsByBranch.get(index),
-                                branches.get(index).failure != null
-                                        || FAILED_RESULTS.contains(branches.get(index).result)))
-                        .toList());
+                .recordStage(
+                        IntStream.range(0, branches.size())
+                                .mapToObj(index -> new ReplicaRotation.Branch(
+                                        attemptsByBranch.get(index),
+                                        branches.get(index).failure != null
+                                                || FAILED_RESULTS.contains(branches.get(index).result)))
+                                .toList(),
+                        run::countReplicas);
     }
 
     private List<String> addStage(List<SpanNode> children) {

@@ -56,7 +56,7 @@ final class SimulatedSemaphore extends Semaphore {
         }
         context.sleep(1);
         // With no more calls than permits, none has waited or been rejected.
-        if (permitCount < Integer.MAX_VALUE && context.testSharedCounter(key, permitCount + 1)) {
+        if (permitCount < Integer.MAX_VALUE && context.reportSharedCounter(key, permitCount + 1)) {
             run.isStructured = false;
         }
         return isAdmitted;

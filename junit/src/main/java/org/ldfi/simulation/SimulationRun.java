@@ -268,6 +268,12 @@ final class SimulationRun {
         }
     }
 
+    int countReplicas(String service) {
+        return Objects.requireNonNull(simulation.servicesByName.get(service))
+                .replicas()
+                .size();
+    }
+
     Set<String> getAssertedCounters() {
         return simulation.maximumsByCounter.keySet();
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.ldfi.simulation.ReplicaRotation.InitialAttempt;
 
 /**
  * The events on shared objects, in the order of virtual time. Handlers run depth first, so one may read before an earlier event has been
@@ -20,7 +21,7 @@ final class Timeline {
     private final Map<String, List<Event>> eventsByKey = new HashMap<>();
     private final List<Read> reads = new ArrayList<>();
     /** All passes share it. */
-    private final Map<String, List<String>> extraValuesByKey;
+    private final Map<String, List<InitialAttempt>> extraValuesByKey;
 
     private boolean isExtraPass;
 
@@ -82,7 +83,7 @@ final class Timeline {
         this(Map.of(), new HashMap<>());
     }
 
-    private Timeline(Map<String, List<Event>> previousEventsByKey, Map<String, List<String>> extraValuesByKey) {
+    private Timeline(Map<String, List<Event>> previousEventsByKey, Map<String, List<InitialAttempt>> extraValuesByKey) {
         this.extraValuesByKey = extraValuesByKey;
         this.previousEventsByKey = previousEventsByKey;
     }
@@ -101,8 +102,8 @@ final class Timeline {
     }
 
     /** Returns the value of {@code key}. The pass in which {@code computation} runs is repeated without it, so its effects do not count. */
-    List<String> computeInExtraPass(String key, Supplier<List<String>> computation) {
-        List<String> value = extraValuesByKey.get(key);
+    List<InitialAttempt> computeInExtraPass(String key, Supplier<List<InitialAttempt>> computation) {
+        List<InitialAttempt> value = extraValuesByKey.get(key);
         if (value == null) {
             isExtraPass = true;
             value = computation.get();

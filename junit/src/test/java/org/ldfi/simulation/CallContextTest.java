@@ -2,6 +2,7 @@ package org.ldfi.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.github.resilience4j.bulkhead.Bulkhead;
 import io.github.resilience4j.retry.Retry;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.api.LocalCampaign;
 import org.ldfi.api.LocalResult;
 import org.ldfi.model.Experiment;
@@ -33,7 +35,10 @@ class CallContextTest {
         "success branch branch, 0 1 2",
         "call unrelated call, 0 1",
         "call unrelated branch, 0 1",
-        "branch unrelated branch, 0 1",
+        "branch unrelated unrelated branch, 0 1",
+        "branch indirect indirect, 0 1 2",
+        "parallel:delayed:error call, 0 0 1",
+        "parallel:guarded:guarded:delayed, 0 1 2",
         "catching catching call, 0 1 2",
         "parallel:ok:ok call, 0 1 2",
         "parallel:error:ok call, 0 1 1",
@@ -158,8 +163,13 @@ class CallContextTest {
                 case "parallel" ->
                     context.runParallel(words.stream()
                             .skip(1)
-                            .<Handler>map(input -> branch -> branch.call("bank", input, 10))
+                            .map(CallContextTest::createBranch)
                             .toArray(Handler[]::new));
+                case "indirect" ->
+                    context.runWithDeadline(100, branch -> {
+                        branch.hasAttribute("plan", "paid");
+                        return branch.call("bank", "error", 10);
+                    });
                 case "catching" ->
                     context.runWithDeadline(100, branch -> {
                         performStep(branch, "call");
@@ -172,6 +182,25 @@ class CallContextTest {
         } catch (CallFailedException e) {
             assertThat(e).hasMessage("error");
         }
+    }
+
+    private static Handler createBranch(String input) {
+        return branch -> {
+            branch.sleep(input.equals("delayed") ? 5 : 0);
+            if (input.equals("tested")) {
+                branch.hasAttribute("plan", "paid");
+            }
+            return input.equals("guarded")
+                    ? Bulkhead.ofDefaults("bank").executeSupplier(() -> branch.call("bank", input, 10))
+                    : branch.call("bank", input, 10);
+        };
+    }
+
+    /** The later branch cannot be predicted from a test that only the earlier one has seen. */
+    @Test
+    @ExpectedFailure
+    void parallelAttemptsAfterATestGoToSuccessiveReplicas() {
+        eachAttemptGoesToTheNextReplica("parallel:tested:tested", "0 1");
     }
 
     private static LocalResult runCampaign(Consumer<Simulation> definition) {
