@@ -13,7 +13,7 @@ request without any satisfied. Checking each run of the first round failed too, 
 If attributes are not traced, the first round also has up to 8 requests, each of which runs anyway. That catches such an assertion even if the digest misses it. Ending the reuse at a later run was rejected: a guarded search can
 only hand over to the whole-run search, which does not finish on a large target. A night that changes the client keeps the baseline's experiments as guesses, and loses the reuse. Meshes are unaffected.
 
-**Open.** The gap needs one run that both asserts the misspelt name and increments the right one. If request classes share the incrementing code, that run may have the other request, in a cold campaign too.
+**Open.** The gap needs one run that both asserts the misspelt name and increments the right one. If request classes share the incrementing code, that run may have the other request, in a cold campaign too (`CounterNameCheckTest.misspeltCounterThatOnlyAnotherRunIncrementsOpensAGap`, an expected failure).
 
 **Cost.** A target that asserts a counter which only faults or only some requests increment gets no reuse of lineage. Storing each baseline's incremented counters would keep it, but no earlier baseline has them, and they would
 have to be attributed to services.

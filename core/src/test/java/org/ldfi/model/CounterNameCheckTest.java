@@ -5,19 +5,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.ldfi.ExpectedFailure;
 
 class CounterNameCheckTest {
-    @Test
-    void theCountersOfOneVersionCloseNoGapOfAnother() {
-        List<String> calls = new ArrayList<>();
-        CounterNameCheck check = new CounterNameCheck();
+    private final List<String> calls = new ArrayList<>();
+    private final CounterNameCheck check = new CounterNameCheck();
+
+    @BeforeEach
+    void joinCampaign() {
         check.joinCampaign((CampaignContext) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {CampaignContext.class}, (proxy, method, arguments) -> {
                     calls.add(method.getName() + " " + arguments[0]);
                     return null;
                 }));
+    }
 
+    /** The two runs have different requests, and may be on different workers. */
+    @Test
+    @ExpectedFailure
+    void misspeltCounterThatOnlyAnotherRunIncrementsOpensAGap() {
+        check.addRun(List.of(), List.of("retries"));
+        check.addRun(List.of("retrys"), List.of());
+
+        assertThat(calls).contains("openGap unused counter retrys");
+    }
+
+    @Test
+    void theCountersOfOneVersionCloseNoGapOfAnother() {
         check.addRun(createPass("v1"), List.of("charges"), List.of("charges"));
         check.addRun(createPass("v2"), List.of("charges"), List.of("chargse"));
 

@@ -295,7 +295,12 @@ class RetainedEvidenceIT extends CampaignTestBase {
         FutureTask<Judgement> experiment = new FutureTask<>(() -> judgeFaults(log, windowMs, services, faults));
         Thread thread = new Thread(experiment);
         thread.start();
-        Awaitility.await().atMost(Duration.ofMinutes(2)).until(() -> Files.exists(directory.resolve("waiting")));
+        Awaitility.await()
+                .atMost(Duration.ofMinutes(2))
+                .failFast(() -> assertThat(experiment.isDone() ? experiment.get() : null)
+                        .as("the judgement of an experiment that ended before its interruption")
+                        .isNull())
+                .until(() -> Files.exists(directory.resolve("waiting")));
         thread.interrupt();
         assertThatThrownBy(experiment::get).hasCauseInstanceOf(TargetException.class);
     }
