@@ -3,12 +3,11 @@ package org.ldfi.cli;
 import java.util.List;
 import java.util.Objects;
 import org.ldfi.campaign.proto.CampaignDefinition;
+import org.ldfi.cli.report.SequentialSearch;
 import org.ldfi.mesh.Mesh;
 import org.ldfi.mesh.emulator.Emulator;
 import org.ldfi.meshfile.MeshFile;
 import org.ldfi.model.FaultFilter;
-import org.ldfi.model.Target;
-import org.ldfi.model.TargetException;
 import org.ldfi.report.DiagnosisFile;
 import org.ldfi.report.compare.StoredAcceptances;
 import org.ldfi.report.format.JUnitReport;
@@ -20,8 +19,6 @@ import org.ldfi.report.store.StoreJson;
 import org.ldfi.report.store.UnfinishedRun;
 import org.ldfi.solver.Search;
 import org.ldfi.solver.SearchOptions;
-import org.ldfi.solver.SearchWorker;
-import org.ldfi.solver.Task;
 
 /**
  * Uses idle cores, while a campaign starts, to load and link the code of its later phases. It touches no file, and nothing reads its results.
@@ -89,24 +86,6 @@ final class WarmUp {
                 List.of(),
                 List.of(),
                 1);
-        Search search = new Search(options, Search.UNLIMITED_EXPERIMENTS);
-        SearchWorker worker = new SearchWorker(options);
-        Target target = new Emulator(mesh);
-        try {
-            while (!search.getOpenTasks().isEmpty()) {
-                Task task = search.getOpenTasks().iterator().next();
-                worker.mergeDeltas(
-                        worker.getLineageVersion(),
-                        search.getDeltas(worker.getLineageVersion(), search.getLineageVersion()));
-                search.applyResult(
-                        task instanceof Task.Run run
-                                ? worker.reduceAnswer(
-                                        run, worker.callTarget(run.experiment(), run.purpose(), target), 0)
-                                : worker.solveJob((Task.Solve) task));
-            }
-        } catch (TargetException exception) {
-            throw new IllegalStateException("the emulator failed on the starter mesh", exception);
-        }
-        return search;
+        return SequentialSearch.runSearch(options, Search.UNLIMITED_EXPERIMENTS, new Emulator(mesh));
     }
 }

@@ -77,6 +77,9 @@ final class MeshDependencies {
     /** Gives the outcome of a run if the telemetry can change it through a bound or a counter, and is null otherwise. */
     private final @Nullable Emulator outcomeEmulator;
 
+    /** The mesh of {@code outcomeEmulator}, or else of {@code emulator}. */
+    private final Mesh outcomeMesh;
+
     private final Set<FaultKind> kinds = EnumSet.noneOf(FaultKind.class);
     private final Set<SpanKind.AttributeTest> tests = new LinkedHashSet<>();
     /** By the first request of each group. */
@@ -91,9 +94,9 @@ final class MeshDependencies {
         this.emulator = new Emulator(mesh.withoutTelemetry());
         boolean hasTotals = !mesh.expectation().counters().isEmpty()
                 || !mesh.expectation().maxAttempts().isEmpty();
-        outcomeEmulator = hasTotals && !mesh.telemetry().getSteps().isEmpty()
-                ? new Emulator(ignoreTelemetryFailures(mesh))
-                : null;
+        boolean needsTelemetry = hasTotals && !mesh.telemetry().getSteps().isEmpty();
+        outcomeMesh = needsTelemetry ? ignoreTelemetryFailures(mesh) : mesh.withoutTelemetry();
+        outcomeEmulator = needsTelemetry ? new Emulator(outcomeMesh) : null;
         kinds.addAll(mesh.getOfferedKinds().defaults());
         kinds.add(FaultKind.PARTITION);
         mesh.getOfferedKinds().kinds().stream()
@@ -164,8 +167,8 @@ final class MeshDependencies {
     }
 
     /**
-     * Measures the {@code minGroupCount} largest groups of requests, and each further group that reaches a new fault or meets a new condition. Service-wide faults
-     * run on all of these groups, and any other fault on the first that reaches it.
+     * Measures the {@code minGroupCount} largest groups of requests, and each further group that reaches a new fault, meets a new condition, or is the first
+     * that a service-wide fault fails or degrades. Service-wide faults run on all of these groups, and any other fault on the first that reaches it.
      *
      * @throws InputException if a run exceeds a limit of the emulator
      */
@@ -187,15 +190,24 @@ final class MeshDependencies {
         Set<Fault> reachedFaults = new HashSet<>();
         // A run without faults does not show the conditional steps of a fallback.
         Set<SpanKind.AttributeTest> unmetTests = new HashSet<>(tests);
+        // Nor does it show which combinations of conditions make a fault fail a request.
+        List<Set<Request>> unsampledLosses = new ArrayList<>(LossSearch.findAffectedRequests(
+                outcomeMesh.withRequests(requests),
+                seeds,
+                kinds.stream()
+                        .filter(kind -> kind.getSelector() == FaultSelector.SERVICE)
+                        .toList()));
         for (int start = 0; start < requests.size(); start += BATCH_SIZE) {
             List<List<Baseline>> groups =
                     requests.subList(start, Math.min(start + BATCH_SIZE, requests.size())).parallelStream()
                             .map(this::runBaselines)
                             .toList();
             for (List<Baseline> group : groups) {
-                boolean meetsNewTest = unmetTests.removeIf(
-                        test -> test.matches(group.get(0).experiment().request()));
+                Request request = group.get(0).experiment().request();
+                boolean meetsNewTest = unmetTests.removeIf(test -> test.matches(request));
+                boolean showsNewLoss = unsampledLosses.removeIf(affected -> affected.contains(request));
                 if (meetsNewTest
+                        || showsNewLoss
                         || selected.size() < minGroupCount * seeds.size()
                         || group.stream()
                                 .anyMatch(baseline ->

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ldfi.ExpectedFailure;
 import org.ldfi.cli.ExitCode;
 import org.ldfi.cli.report.Campaigns.Run;
 import org.ldfi.report.dependency.FlowDependencies;
@@ -142,7 +141,6 @@ class DependenciesTest {
 
     /** Each condition already holds for a request of a larger group. */
     @Test
-    @ExpectedFailure
     void sampleHasARequestForEachCombinationOfConditions() {
         assertThat(
                         sampleCacheLoss(
@@ -150,10 +148,38 @@ class DependenciesTest {
                 .isEqualTo(Loss.FAILS);
     }
 
+    /** No step has both conditions. Their latencies pass the deadline only together, and only beside the cache's timeout. */
+    @ParameterizedTest
+    @CsvSource({
+        "degraded, 'expect: {results: [ok, degraded]}', DEGRADES",
+        "degraded, 'expect: {results: [ok]}', FAILS",
+        "error, 'expect: {results: [ok, degraded]}', FAILS",
+        "error, 'critical: [cache]', FAILS"
+    })
+    void sampleHasTheRequestWhoseConditionalLatenciesAddUp(String lateResult, String expectation, Loss expected) {
+        assertThat(sampleLosses("""
+                version: 2
+                entry: {call: edge.buy, timeout_ms: 1000}
+                %s
+                requests: [{id: a}, {id: b}, {id: c}, {plan: paid}, {plan: paid, id: a}, {device: tv}, {device: tv, id: a}, {plan: paid, device: tv}]
+                services:
+                  edge: {endpoints: {buy: {steps: [{call: shop.buy, timeout_ms: 100, map: {timeout: %s}}]}}}
+                  shop:
+                    endpoints:
+                      buy:
+                        steps:
+                          - {call: cache.get, timeout_ms: 45, map: {timeout: ok, error: ok, unavailable: ok}}
+                          - {call: bank.get, timeout_ms: 50, when: {attribute: plan, in: [paid]}}
+                          - {call: art.get, timeout_ms: 50, when: {attribute: device, in: [tv]}}
+                  cache: {endpoints: {get: {}}}
+                  bank: {endpoints: {get: {latency_ms: 35}}}
+                  art: {endpoints: {get: {latency_ms: 35}}}
+                """.formatted(expectation, lateResult))).containsEntry("cache", expected);
+    }
+
     /** The fallback of the cache fails only for a paid plan on a TV. */
     private Loss sampleCacheLoss(String requests) {
-        CampaignDirectory directory = CampaignDirectory.open(campaigns
-                .runMesh("out", """
+        return sampleLosses("""
                 version: 2
                 entry: {call: shop.buy}
                 requests: [{id: a}, {id: b}, {id: c}, %s]
@@ -169,15 +195,16 @@ class DependenciesTest {
                               parallel: [{call: db.get, when: {attribute: device, in: [tv]}, map: {ok: error}}]
                   cache: {endpoints: {get: {}}}
                   db: {endpoints: {get: {}}}
-                """.formatted(requests), "--max-faults=0")
-                .path());
+                """.formatted(requests)).get("cache");
+    }
+
+    private Map<String, Loss> sampleLosses(String mesh) {
+        CampaignDirectory directory = CampaignDirectory.open(
+                campaigns.runMesh("out", mesh, "--max-faults=0").path());
         return collectLosses(MeshDependencies.sampleDependencies(
-                        TargetModels.readSpec(directory)
-                                .flatMap(TargetModels::findMesh)
-                                .orElseThrow(),
-                        directory.readManifest().options(),
-                        1))
-                .get("cache");
+                TargetModels.readSpec(directory).flatMap(TargetModels::findMesh).orElseThrow(),
+                directory.readManifest().options(),
+                1));
     }
 
     @Test
