@@ -215,11 +215,6 @@ public final class SuccessorGuesser {
                         .noneMatch(result -> result == ResultTable.TRUE || result == ResultTable.FALSE);
         if (usual == null || recovers || (failure >= 0 && hasBranch)) {
             return createEnd(state, key, failure < 0 ? ResultTable.OK : failure);
-        } else if (state.children[0] instanceof Child.CounterTest test
-                && !test.isFinal
-                && childResults[0] == ResultTable.TRUE) {
-            // An exhausted budget or an open breaker fails its call.
-            return createEnd(state, key, ResultTable.TIMEOUT);
         }
         return new Guess(copyState(usual, state.rule, key), analogyKeysByState.get(usual.key));
     }

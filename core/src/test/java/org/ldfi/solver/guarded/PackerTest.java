@@ -82,18 +82,6 @@ class PackerTest {
     }
 
     @Test
-    void unseenExhaustedBudgetIsPredictedToFailItsCall() throws TargetException {
-        String call = "call: store.get, attempts: 2, timeout_ms: 10, retry_budget: {counter: retries, limit: 1}";
-        Mesh mesh = createMesh("{name: first, %s}, {name: second, %s}".formatted(call, call));
-        String first = "drop-request:front.get@1/first@1";
-        String second = "drop-request:front.get@1/second@1";
-        learnRuns(mesh, createRun(mesh), createRun(mesh, first), createRun(mesh, second));
-
-        assertThat(listAttempts(predictRun(first, second)))
-                .containsExactly("front.get@1", "first@1", "first@2", "second@1");
-    }
-
-    @Test
     void unseenErrorIsPredictedToEndItsCallIfOtherCallsDoNotRetryIt() throws TargetException {
         String call = "call: middle.get, attempts: 2, timeout_ms: 100, retry_on: [timeout]";
         Mesh mesh = createMesh("{name: first, %s}, {name: second, %s}".formatted(call, call));
