@@ -172,7 +172,7 @@ public final class LocalCampaign {
         }
     }
 
-    private static LocalResult readResult(CampaignClient client, CampaignStatus status) {
+    private LocalResult readResult(CampaignClient client, CampaignStatus status) {
         CampaignSummary summary = status.getSummary();
         Verdict verdict = switch (summary.getVerdict()) {
             case VERDICT_NO_BUG -> Verdict.NO_BUG;
@@ -194,7 +194,7 @@ public final class LocalCampaign {
         notices.addAll(status.getNoticesList());
         List<Finding> findings = CampaignClient.decodeFindings(status);
         FailingSetDiagram sets =
-                Finding.addRepresentatives(findings, client.exportFailingSets(summary.getCampaignId()));
+                Finding.addRepresentatives(findings, client.exportFailingSets(summary.getCampaignId()), filter);
         return new LocalResult(
                 verdict,
                 Finding.countSets(findings, sets),

@@ -110,8 +110,10 @@ final class ResultExporter {
         List<ByteString> deltas = new ArrayList<>();
         client.exportLineageDeltas(campaignId, deltas::add);
         Stream<CountedExperiment> experiments = createStream(sink -> client.exportExperiments(campaignId, sink));
-        FailingSetDiagram failingSets =
-                Finding.addRepresentatives(CampaignClient.decodeFindings(status), client.exportFailingSets(campaignId));
+        FailingSetDiagram failingSets = Finding.addRepresentatives(
+                CampaignClient.decodeFindings(status),
+                client.exportFailingSets(campaignId),
+                writer.getManifest().options().filter());
         ResultExporter exporter = new ResultExporter(status, failingSets, writer);
         for (String faultId : exporter.options.filter().given()) {
             failingSets = failingSets.withFault(Fault.parse(faultId));

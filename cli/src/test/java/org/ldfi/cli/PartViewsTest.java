@@ -124,6 +124,18 @@ class PartViewsTest {
     }
 
     @Test
+    void setWithAGivenFaultIsListedOnce() throws IOException {
+        runMesh(
+                        CampaignPartsTest.MESH.replace("attempts: 1", "attempts: 2"),
+                        "--flow=play",
+                        "--scope=zone-loss",
+                        "--given=zone-outage:a")
+                .assertExitCode(ExitCode.FINDINGS);
+
+        assertThat(runLdfi("fault-sets", output).out().lines()).isNotEmpty().doesNotHaveDuplicates();
+    }
+
+    @Test
     void flowIsNotRefusedForTheGivenFaultOfAnother() throws IOException {
         String text = MESH.replace("scopes:", "scopes:\n  unlicensed: {given: 'outage:license', max_faults: 1}");
 

@@ -11,6 +11,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.ldfi.model.Cause;
 import org.ldfi.model.Experiment;
+import org.ldfi.model.FaultFilter;
+import org.ldfi.model.FaultSet;
 import org.ldfi.model.Judgement;
 import org.ldfi.solver.diagram.DiagramBuilder;
 import org.ldfi.solver.diagram.FailingSetDiagram;
@@ -59,10 +61,15 @@ public record Finding(
                 .toList();
     }
 
-    /** Returns {@code sets} with the representative of each of {@code findings}, which an inherited or withdrawn one lacks there. */
-    public static FailingSetDiagram addRepresentatives(List<Finding> findings, FailingSetDiagram sets) {
-        List<Finding> unlistedFindings =
-                findings.stream().filter(finding -> !finding.isListedIn(sets)).toList();
+    /**
+     * Returns {@code sets} with the representative of each of {@code findings}, which an inherited or withdrawn one lacks there. The
+     * sets of a search omit the given faults of {@code filter}, so the added ones do too.
+     */
+    public static FailingSetDiagram addRepresentatives(
+            List<Finding> findings, FailingSetDiagram sets, FaultFilter filter) {
+        List<Finding> unlistedFindings = findings.stream()
+                .filter(finding -> !finding.isListedIn(sets, filter))
+                .toList();
         if (unlistedFindings.isEmpty()) {
             return sets;
         }
@@ -72,15 +79,16 @@ public record Finding(
             BitSet requests = new BitSet();
             requests.set(finding.requestIndex);
             builder.addSet(
-                    new SetLabel(finding.experiment.seed(), requests, finding.id, false), finding.experiment.faults());
+                    new SetLabel(finding.experiment.seed(), requests, finding.id, false),
+                    filter.removeGivenFaults(finding.experiment.faults()));
         }
         return builder.build();
     }
 
-    private boolean isListedIn(FailingSetDiagram sets) {
-        return sets.findSubsets(experiment.faults()).stream()
-                .anyMatch(set -> set.faults().equals(experiment.faults())
-                        && set.matchesRequest(experiment.seed(), requestIndex));
+    private boolean isListedIn(FailingSetDiagram sets, FaultFilter filter) {
+        FaultSet faults = filter.removeGivenFaults(experiment.faults());
+        return sets.findSubsets(faults).stream()
+                .anyMatch(set -> set.faults().equals(faults) && set.matchesRequest(experiment.seed(), requestIndex));
     }
 
     /** Returns {@code findings} with the numbers of their sets in {@code sets}. A restored or withdrawn finding may lack some there. */
