@@ -28,7 +28,34 @@ than 200 cores, so a miss there does not show a miss on 200. The solver was tune
 
 playback.yaml took 241 s before and 240 s after. It, `missing-timeouts`, `idempotent-jobs`, game-login and first-night-dubbo have the same digest in both builds. The other large answers were compared with nothing.
 The gains on large meshes are in [one-goal.md](one-goal.md), [reached-faults.md](reached-faults.md), [windows-from-none.md](windows-from-none.md) and [packs-by-attributes.md](packs-by-attributes.md).
-[Longer jobs](job-lengths.md) gained nothing. docs/performance.md has the times of the architectures.
+[Longer jobs](job-lengths.md) gained nothing.
+
+## The architectures, after the changes
+
+The solver was tuned on none of these seeds. The simulated rows were compared with the benchmark's output. Those of clusters are as first written down, and were not compared with logs.
+
+| simulated | s | rounds | experiments | jobs' CPU s |
+| --- | --- | --- | --- | --- |
+| grpc-scatter | 304 | 7 | 1,035 | 1,146 |
+| hystrix-cached | 368 | 7 | 951 | 2,416 |
+| meta-tao | 383 | 8 | 1,348 | 3,859 |
+| uber-domains | 410 | 8 | 1,463 | 4,130 |
+| monzo-ledger | 495 | 7 | 1,849 | 2,961 |
+| first-night-dubbo | 539 | 8 | 1,715 | 1,600 |
+| finagle-hydration | 542 | 9 | 1,491 | 6,789 |
+| wikimedia-render | 574 | 10 | 1,896 | 393 |
+| first-night-monolith | 675 | 7 | 1,698 | 373 |
+| telecom-billing, unseen | 1,718 | 14 | 2,163 | 4,294 |
+
+| on a cluster | s | cores |
+| --- | --- | --- |
+| aws-cells | 558 | 200 |
+| istio-layered | 932 | 104 |
+| first-night-regional | 1,172 | 96 |
+| first-night-saga and linkedin-parseq | unfinished after 1,464 and 1,826 | 104 |
+| food-delivery, unseen | 810 | 64 |
+| telecom-billing, unseen | 1,815 | 72 |
+| retail-banking, ride-hailing, video-conferencing and warehouse-logistics, unseen | unfinished after 1,829 or 1,830 | 64 to 72 |
 
 ## Where the time goes: first-night-regional, seed 11, on 200 workers with a core each
 
@@ -95,6 +122,18 @@ The first checker needed two changed lines, because `Finding` has other members.
   telemetry-77630503 telemetry-77710538 telemetry-77710563 telemetry-78040553
 - `v2f`: counters-76450531 counters-77090557 counters-77330515 counters-77410522 counters-77490529 races-76450583 races-77010500 races-77010560 races-77090522 races-77170511 races-77490524
   races-77730542 races-77730548 races-78290525 small-76530516 small-76610535 small-76930551 small-77170512 small-77170566 small-77490510 small-77730528 small-77970594 small-78050553
+
+The [check before the release](exactness-before-0.7.0.md) repeats this on a later build, and undoes one change.
+
+## The targets
+
+| target | measured | |
+| --- | --- | --- |
+| Each pattern is within twice its limit. | 1.0, 1.7 and 1.8, 1.9, and 1.96 times. The limits of `nested-breakers` count runs that may not all be necessary. | met, by those limits |
+| A failure of one fault is a finding within three rounds. | `missing-timeouts` has it after 111 s. `nested-breakers 12` has 15 such findings, and round 3 opened 14 confirmations. The other two patterns have none. | met for the first finding; not shown for all |
+| No job holds up a round for over 10 s while workers are idle. | 16 CPU s on aws-cells, and 10.6 on first-night-regional | **missed** |
+| All fourteen architectures complete in 30 minutes. | Twelve do. linkedin-parseq and first-night-saga did not on 104 cores; the latter was stopped after 24 minutes. | **missed** |
+| Five of six unseen meshes do, plus their longest timeout. | Two do, on 64 and 72 cores. None ran on 200. | **missed** |
 
 ## What stands in the way
 

@@ -34,6 +34,8 @@ With the old guess, a witness behind an exhausted budget seemed to exist and was
 in place of 22 to 34. That first made it fail the trial of the bounds, and the listings took 412 CPU s in place of 89, for the same 243 s. So a wave has twice the trial, and 23 planning jobs only from
 20 million units on. playback.yaml takes 235 or 236 s and 6 rounds for seeds 1 and 2, with 63 to 101 CPU s on a loaded machine, and has the same sets.
 
+More seeds showed that this still cost up to 11 s, so the prediction for counter tests [was undone](exactness-before-0.7.0.md#playbackyaml). That for unretried failures stays.
+
 ## What failed
 
 - **Dividing the hypotheses among the jobs by their outermost attribute tests and fallbacks,** in place of a hash. It was meant to give 23 jobs the density of 4. first-night-regional had 4,962, 5,594, 2,603, 686 and
