@@ -6,9 +6,9 @@ An independent model tester of 0.7.0 found these gaps in [the first fix](worse-f
 | --- | --- | --- |
 | The fix of the accepted set alone gave `resolved` and PASS. | Only a finding that was present ran its witness. | A baseline passes its witnesses on as `other_scopes`, which must all pass. |
 | A second worse set replaced the first. | There was one witness for each id. | It is a list. One night adds up to 16 sets for each profile, and not only the one that it prints. |
-| A higher count was forgotten. | Only a set became a witness. | So does a run with another count. It keeps its masked reason, so that `accept` can pin that count from a night without the request. |
+| A higher count was forgotten. | Only a set became a witness. | So does a run with another count, also inside an accepted failure. It keeps its masked reason, so that `accept` can pin that count from a night without the request. |
 | An interrupted night lost the witnesses, and so did a scope of options whose baseline had several scopes. | They were inherited only while the reports were written from one baseline's result. | They are stored with the other inputs before the search, from every matching part of the baseline. |
 
 - **Test:** `WorseRunsTest`. The tester's four scripts failed before the fix.
 - **Cost:** One rerun for each witness, on the nights on which the finding is otherwise covered or absent. `witnesses` in `pin-evidence.json` holds lists, and a single value is still read.
-- **What stays:** A finding that is worse only by a failed call, or by a count beside a second counter, has no witness.
+- **What stays:** A finding that is worse only by a call has no witness. That is from reading, and has no test.

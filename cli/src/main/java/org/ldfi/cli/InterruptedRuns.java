@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.ldfi.campaign.GroupStatus;
 import org.ldfi.campaign.proto.CampaignDefinition;
 import org.ldfi.campaign.proto.CampaignStatus;
 import org.ldfi.campaign.proto.CampaignSummary;
+import org.ldfi.cli.report.ReportOptions;
 import org.ldfi.cluster.embedded.EmbeddedCluster;
 import org.ldfi.files.SyncedFiles;
 import org.ldfi.model.InputException;
@@ -53,9 +55,20 @@ public final class InterruptedRuns {
      */
     public static CampaignDirectory openDirectory(Path path, PrintWriter err) {
         if (PartsDirectory.find(path).isEmpty()) {
-            recoverResults(resolveCampaign(path), err);
+            Path campaignPath = resolveCampaign(path);
+            boolean hadReports = Files.exists(campaignPath.resolve(CampaignDirectory.HTML_FILE));
+            if (recoverResults(campaignPath, err) && hadReports) {
+                rewriteReports(campaignPath, err);
+            }
         }
         return CampaignDirectory.open(path);
+    }
+
+    /** Writes the reports that {@link #recoverResults} has found missing or removed. It starts no command. */
+    public static void rewriteReports(Path campaignPath, PrintWriter err) {
+        try (CampaignOutput output = CampaignOutput.open(campaignPath, ReportOptions.createDefault(err))) {
+            output.rewriteReports(new PrintWriter(Writer.nullWriter()));
+        }
     }
 
     /** Returns the directory that has the log of {@code path}: that of the whole campaign if it is a part that the log may update. */

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.ldfi.cluster.TestCluster;
+import org.ldfi.report.store.PartsDirectory;
 
 @Timeout(300)
 class ClusterPartsIT {
@@ -49,6 +50,12 @@ class ClusterPartsIT {
                                 .assertExitCode(ExitCode.INCOMPLETE)
                                 .out())
                         .contains("INCOMPLETE (still-running)");
+                runLdfi(
+                        "experiments",
+                        PartsDirectory.listCampaigns(directory.resolve(output))
+                                .get(0)
+                                .getPath());
+                assertThat(directory.resolve(output).resolve("report.html")).exists();
             }
 
             shell.runCommand("ldfi cluster up --dir nodes --workers 1").assertExitCode(ExitCode.OK);

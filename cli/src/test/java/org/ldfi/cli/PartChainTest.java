@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.files.SyncedFiles;
 import org.ldfi.report.store.CampaignDirectory;
 import org.ldfi.report.store.UnfinishedRun;
@@ -243,6 +244,17 @@ class PartChainTest {
         SyncedFiles.deleteTree(monday.resolve(lostName));
 
         runNight("tuesday", phoneOption, formatBaseline("monday")).assertRefused("lacks the result of this part");
+    }
+
+    @Test
+    @ExpectedFailure
+    void baselineThatWasReportedWithoutItsPartKeepsItsFinding() throws IOException {
+        runNight("monday");
+        SyncedFiles.deleteTree(monday.resolve("parts/play.dependencies"));
+        runLdfi("report", monday);
+
+        assertThat(runNight("tuesday", phoneOption, formatBaseline("monday")).exitCode())
+                .isNotEqualTo(ExitCode.OK);
     }
 
     private static void deleteResults(Path output) throws IOException {

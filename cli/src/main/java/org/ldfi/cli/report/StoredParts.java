@@ -1,7 +1,6 @@
 package org.ldfi.cli.report;
 
 import java.io.PrintWriter;
-import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.ldfi.cli.CampaignOutput;
 import org.ldfi.cli.InterruptedRuns;
 import org.ldfi.model.InputException;
 import org.ldfi.report.compare.Acceptance;
@@ -32,9 +30,7 @@ public record StoredParts(Path path, List<CampaignDirectory> parts) {
     public static StoredParts open(Path path, PrintWriter err) {
         Path campaignPath = InterruptedRuns.resolveCampaign(path);
         if (InterruptedRuns.recoverResults(campaignPath, err)) {
-            try (CampaignOutput output = CampaignOutput.open(campaignPath, ReportOptions.createDefault(err))) {
-                output.rewriteReports(new PrintWriter(Writer.nullWriter()));
-            }
+            InterruptedRuns.rewriteReports(campaignPath, err);
         }
         return new StoredParts(path, PartsDirectory.listCampaigns(path));
     }

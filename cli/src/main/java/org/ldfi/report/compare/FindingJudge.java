@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.ExceededMaximum;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
@@ -102,6 +103,10 @@ public final class FindingJudge {
                     Stream.concat(own.stream(), completions.stream()).toList();
             decision = compareProfiles(finding, new Reference(completed, renamed, isFailing, set -> true));
         }
+        return recordWitnesses(finding, decision);
+    }
+
+    private Decision recordWitnesses(FindingRecord finding, Decision decision) {
         if (!finding.runsOnRealServices()) {
             runs.collectAnswers(decision.witnesses());
         }
@@ -125,7 +130,12 @@ public final class FindingJudge {
         }
         SymptomComparer comparer = new SymptomComparer(finding, profiles, runs, true);
         PartKey part = profiles.getFacts().part();
-        return comparer.compareClauses(selectFlow(ownProfiles, part), selectFlow(counterProfiles, part));
+        return recordWitnesses(
+                finding,
+                comparer.compareClauses(
+                        selectFlow(ownProfiles, part),
+                        selectFlow(counterProfiles, part),
+                        evidence.listWitnesses(finding.id())));
     }
 
     private static List<FindingProfile> selectFlow(List<FindingProfile> candidates, PartKey part) {
@@ -203,7 +213,11 @@ public final class FindingJudge {
         if (reference.isPin() && decision.isCovered()) {
             for (Experiment witness : evidence.listWitnesses(finding.id())) {
                 Decision rerun = sets.compareWitness(witness);
-                if (rerun.isCovered() && sets.isInScope(witness)) {
+                // A witness that still exceeds a counter in an accepted failure is for compareCounterPins to decide.
+                boolean isDecided =
+                        ExceededMaximum.findCounter(finding.cause().mechanism()).isEmpty()
+                                || matches.stream().anyMatch(known -> known.id().equals(finding.id()));
+                if (rerun.isCovered() && isDecided && sets.isInScope(witness)) {
                     evidence.removeWitness(finding.id(), witness);
                 }
                 decision = decision.combineWith(rerun);
@@ -247,9 +261,9 @@ public final class FindingJudge {
         evidence.completions()
                 .keySet()
                 .retainAll(pinned.stream().map(FindingJudge::toCompletionKey).collect(Collectors.toSet()));
-        evidence.witnesses()
-                .keySet()
-                .retainAll(pinned.stream().map(FindingProfile::id).collect(Collectors.toSet()));
+        if (pinned.isEmpty()) {
+            evidence.witnesses().clear();
+        }
         evidence.write(profiles.getDirectory());
     }
 }

@@ -192,13 +192,16 @@ final class SymptomComparer {
 
     /**
      * The runs of {@code failureProfiles} did not exceed the finding's counter. Each experiment of their seeds and requests that does now
-     * must have a count of {@code counterProfiles}.
+     * must have a count of {@code counterProfiles}, and so must each of {@code witnesses}.
      */
-    Decision compareClauses(List<FindingProfile> failureProfiles, List<FindingProfile> counterProfiles) {
-        List<Experiment> experiments = failureProfiles.stream()
-                .flatMap(known -> Stream.concat(
-                        listExperiments(known, known.symptoms().example()).stream(),
-                        profiles.getCountingRuns().listSampledFailures(finding, known).stream()))
+    Decision compareClauses(
+            List<FindingProfile> failureProfiles, List<FindingProfile> counterProfiles, List<Experiment> witnesses) {
+        List<Experiment> experiments = Stream.concat(
+                        witnesses.stream(),
+                        failureProfiles.stream()
+                                .flatMap(known -> Stream.concat(
+                                        listExperiments(known, known.symptoms().example()).stream(),
+                                        profiles.getCountingRuns().listSampledFailures(finding, known).stream())))
                 .distinct()
                 .filter(this::isInScope)
                 .toList();
@@ -206,14 +209,14 @@ final class SymptomComparer {
         Stream<String> ownReasons = failureProfiles.stream().anyMatch(this::hasSameSample)
                 ? symptoms.streamRuns().map(Run::reason)
                 : Stream.empty();
-        return toDecision(findOtherClause(
-                Stream.concat(failureProfiles.stream(), counterProfiles.stream())
-                        .flatMap(known -> listReasons(known).stream())
-                        .toList(),
-                Stream.concat(
-                                ownReasons,
-                                experiments.stream().flatMap(experiment -> runs.listReasons(experiment).stream()))
-                        .toList()));
+        List<String> knownReasons = Stream.concat(failureProfiles.stream(), counterProfiles.stream())
+                .flatMap(known -> listReasons(known).stream())
+                .toList();
+        return experiments.stream()
+                .flatMap(experiment -> findOtherClause(knownReasons, runs.listReasons(experiment))
+                        .map(clause -> Decision.ofExcess(clause, experiment))
+                        .stream())
+                .reduce(toDecision(findOtherClause(knownReasons, ownReasons.toList())), Decision::combineWith);
     }
 
     private boolean hasSameSample(FindingProfile known) {

@@ -114,6 +114,47 @@ class WorseRunsTest {
     }
 
     @Test
+    void higherCountInAnAcceptedFailureFailsTheBuildUntilItIsFixedOrAccepted() {
+        String mesh = """
+                version: 2
+                entry: {call: orders.create, timeout_ms: 500}
+                expect: {counters: {charges: {max: 1}}}
+                scopes: {responses: {max_faults: 1, include: ['drop-response:*/bank.pay@*', 'drop-request:*/stock.reserve@*']}}
+                services:
+                  orders:
+                    endpoints:
+                      create:
+                        steps:
+                          - {call: billing.sweep, deadline_ms: 0, map: {timeout: ok}}
+                          - {call: bank.pay, attempts: 2, timeout_ms: 100}
+                          - {call: stock.reserve, timeout_ms: 50}
+                          - {increment: done}
+                  bank: {endpoints: {pay: {steps: [{increment: charges}]}}}
+                  stock: {endpoints: {reserve: {}}}
+                  billing:
+                    endpoints:
+                      sweep:
+                        latency_ms: 300
+                        steps:
+                          - when: {counter: done, below: 1}
+                            parallel:
+                              - {increment: charges, name: a, when: {attribute: item, in: [%s]}}
+                              - {increment: charges, name: b, when: {attribute: item, in: [%s]}}
+                """;
+        String worseMesh = mesh.formatted("film, gift", "gift");
+        Run tuesday = runNight(worseMesh, acceptFirstNight(mesh.formatted("none", "none")), "film gift");
+
+        Run wednesday = runNight(worseMesh, tuesday, "film");
+
+        assertNight(wednesday, ExitCode.FINDINGS, "charges is 3");
+        assertNight(runNight(mesh.formatted("none", "gift, film"), wednesday, "film"), ExitCode.OK);
+        assertNight(runNight(mesh.formatted("none", "none"), wednesday, "film"), ExitCode.OK);
+        assertNight(runNight(mesh.formatted("gift", "gift"), wednesday, "film"), ExitCode.FINDINGS);
+        nights.acceptFindings(wednesday.path());
+        assertNight(runNight(worseMesh, wednesday, "film"), ExitCode.OK);
+    }
+
+    @Test
     void interruptedNightPassesOnTheWorseSet() throws IOException {
         String worseMesh = MESH.formatted(2, 2, 1);
         Run tuesday = runNight(worseMesh, acceptFirstNight(MESH.formatted(2, 1, 1)), "film gift");
