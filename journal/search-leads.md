@@ -8,9 +8,9 @@ An independent model tester of 0.6.0 left these leads. This is what became of ea
 | `max_attempts` on hundreds of services | Open, and costs only time. 300 bounds took 36 s at one fault on a loaded machine. A third of the samples are in `CounterBounds.computeSummary`. No fix was tried. |
 | `dependencies` removes the telemetry | [Fixed](bugs/dependencies-ignore-telemetry-attempts.md). |
 | `replay` compares the reason's text | [Fixed](bugs/replay-compares-exceeded-amount.md). |
-| A resumed campaign without parts and its baseline | Not run. It shares the code of [this fix](bugs/resumed-parts-break-next-baseline.md). |
+| A resumed campaign without parts and its baseline | Reproduced on 0.6.0, whose next night exits with 4, and gone with [this fix](bugs/resumed-parts-break-next-baseline.md). A resumed `run --cluster` with parts also gives the next night the right sets. |
 | A part's mesh is parsed again as YAML | [Fixed](bugs/parts-refuse-escaped-attribute.md). |
-| Large meshes of version 2, small heaps and the plain lane loops have met no oracle | Not run. |
+| Large meshes of version 2, small heaps and the plain lane loops have met no oracle | In part. On a heap of 128 MiB and without the Vector API, 8 meshes with 256 or more request classes agree with the oracle at three faults, partly by sampling, and 4 passed a timeout of 60 s on a loaded machine. Whether a `RunGraph` met that heap was not recorded. Meshes of 5,000 points were not run. |
 
 ## The independent checkers after these fixes
 
