@@ -41,7 +41,7 @@ the size of the retained state, a list that waits for end records, and the dashb
 | A restore on a replaced coordinator | Open. [No offline restore can know](bugs/restore-into-replaced-coordinator.md#a-backup-from-before-the-replacement-open), and nothing is lost. |
 | One of three coordinators is dead, and another restarts | Open. [The survivor cannot tell](coordinator-rejoin.md#three-coordinators-one-dead-another-restarts) that from a rolled-back disk behind a partition, and the attempt lost an entry. |
 | `submit` refuses a night of over 100 parts | Open, and not attempted. `run` queues the parts; a queue in the log would be a new feature. That night has not run to its end on 1,000 slots. |
-| A very large lineage on workers of 512 MiB | Open. [The last attempt](worker-memory.md#a-large-lineage-in-512-mib) has not been rerun, since the mesh takes 20 minutes on 96 cores. |
+| A very large lineage on workers of 512 MiB | Open. [A rerun](worker-memory.md#the-rerun-for-070) had no error in 39 minutes on four cores, but did not finish. |
 | The only able worker confirms its own failure | Open; see below. |
 
 Take two clusters in which only one worker can run the target. In the first its copy is intact, and the system fails under a fault. In the second the system is correct, and the copy fails in the same way under that fault.

@@ -69,3 +69,22 @@ Each row adds to the one before, and is one run on a local cluster with `-Xmx512
 | The same | 24 | `internal-error` in size 2: a run graph could not grow. |
 
 The run graph now takes its share of what the lineage leaves, and a failed growth divides the family.
+
+### The rerun for 0.7.0
+
+Each row is one run of `ldfi run MESH --max-faults 3` on a local cluster with `--worker-jvm-option=-Xmx512m`, and one core for each worker, on a busy machine. No worker logged an exhausted heap.
+
+| architecture | seed | workers | result |
+| --- | --- | --- | --- |
+| hystrix-cached | 1 | 3 | Complete in 60 s |
+| first-night-monolith | 1 | 3 | Complete in 119 s |
+| grpc-scatter | 1 | 3 | Complete in 130 s |
+| first-night-dubbo | 1 | 3 | Complete in 298 s |
+| finagle-hydration | 1 | 3 | Complete up to two faults; cancelled after 6 minutes |
+| first-night-regional | 1 | 4 | Complete up to two faults, with 620 findings; cancelled after 23 minutes |
+| first-night-regional | 5 | 4 | Complete up to two faults, with 580 findings; cancelled after 39 minutes, in round 8. Three times a worker was evicted, and returned. |
+
+The first request's sets have the expected digest in the four complete runs. first-night-saga and istio-layered were not run.
+
+Seed 5 passed size 2, where it had last failed, and ran over 2,000 solver jobs of size 3 without `internal-error`. That does not show that its last round fits, so the issue stays open. It is also slow: on both seeds, the one worker
+that was sampled spent 55% of its CPU time in garbage collection, and had a resident size of about 730 MB.
