@@ -27,10 +27,20 @@ against 190 s with the file in the scratch directory (one run each, on three bus
 
 **Open.**
 
-- A file that an earlier campaign wrote once, and that is only read now, is not seen. Nor is one in the home or temporary directory that only faults cause, or that is written once.
-  The first is inherent: no run can tell that file from a part of the deployment (`ColdStartIT.aFileThatOnlyAnEarlierCampaignWroteHidesNoDefect`). A file that the very first request writes once opens
+- A file that was written once [while no ldfi watched](bugs/file-of-earlier-campaign-hides-defect.md), and that is only read now, is not seen. Nor is one in the home or temporary directory that only faults cause,
+  or that is written once. A file that the very first request writes once opens
   the gap for that request's calls. One that only faults write needs every run in an overlay, which the table rejects.
 - The deciding cold run has no repeats, since each needs a restart. It first also lacked a window and a later request, and two defects passed that `ColdStartIT.aFileHidesNoDefectThatFollowsTheColdRun` now finds.
   That costs one window for each passing set, unless all the files are logs.
-- Without overlays, a correct system that writes outside files gets a gap. A copy of the working directory was rejected on paper: a service that names its cache by an absolute path, or through a link,
-  would still read the warm file, and pass. Moving the file aside would lose the user's data in a crash, and disturb other copies.
+- Without overlays, a correct system that writes outside files gets a gap. Moving the file aside would lose the user's data in a crash, and disturb other copies.
+
+**An attempt without overlays.** A `start` command that copied the program into a new scratch directory stood for a copy of the working directory. `unshare` was made to fail, and each campaign ran once.
+
+| cache file | correct system | defective system |
+| --- | --- | --- |
+| Relative path, no copy | `incomplete` | not run |
+| Relative path, in the copy | PASS | finding |
+| Absolute path, with the copy | `incomplete` | `incomplete` |
+
+So a copy fails for absolute paths. For relative ones it works, but ldfi would have to copy any directory at each cold start, with its dependencies, and a path such as `../shared` would leave the copy. That was not built.
+The gap's remedy, to keep the state in `$LDFI_SCRATCH_DIRECTORY`, gives the same result.

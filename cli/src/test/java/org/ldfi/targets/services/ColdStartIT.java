@@ -22,6 +22,7 @@ import org.ldfi.model.FaultSet;
 import org.ldfi.model.Request;
 import org.ldfi.targets.services.config.ServicesReader;
 import org.ldfi.targets.services.run.ServiceEnvironment;
+import org.ldfi.targets.state.WrittenFileRecord;
 
 /** Services that write files outside the scratch directory, on a machine that allows overlays. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -60,7 +61,31 @@ class ColdStartIT extends CampaignTestBase {
         }
     }
 
-    /** No run writes the file, so it looks like a part of the deployment. */
+    /** The first process sends only requests without faults, as {@code ldfi validate} does. */
+    @Test
+    void aFileThatOnlyAnEarlierProcessOfLdfiSawWrittenHidesNoDefect() throws Exception {
+        try (ServiceEnvironment environment = createEnvironment("write_once_cache", "")) {
+            new HttpTarget(environment).run(STORE_ERROR.withoutFaults());
+        }
+        assertThat(directory.resolve("system/items")).exists();
+
+        try (ServiceEnvironment environment = createEnvironment("write_once_cache", "")) {
+            assertThat(new HttpTarget(environment).run(STORE_ERROR).passed()).isFalse();
+        }
+    }
+
+    @Test
+    void aRecordedFileThatNoRequestWritesAgainIsNoState() throws Exception {
+        Path system = Files.createDirectory(directory.resolve("system")).toRealPath();
+        new WrittenFileRecord(system).addPaths(List.of(Files.createFile(system.resolve("notes.txt"))));
+
+        try (ServiceEnvironment environment = createEnvironment("snapshot_file --fixed", "")) {
+            assertThat(new HttpTarget(environment).run(STORE_ERROR).passed()).isTrue();
+            assertThat(environment.loggedFiles.listEarlierPaths()).containsExactly(system.resolve("notes.txt"));
+        }
+    }
+
+    /** No process of ldfi has seen the file written, so it looks like a part of the deployment. */
     @Test
     @ExpectedFailure
     void aFileThatOnlyAnEarlierCampaignWroteHidesNoDefect() throws Exception {

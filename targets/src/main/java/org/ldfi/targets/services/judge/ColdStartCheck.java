@@ -103,6 +103,12 @@ final class ColdStartCheck {
         try {
             if (!hasProbed) {
                 performColdRuns(lease -> executeColdRun(attempt, lease, FaultSet.EMPTY, Set.of()) != null);
+                // Such a file counts as state only if a request writes it again, since another program may have created
+                // it.
+                Set<Path> earlierPaths = environment.loggedFiles.listEarlierPaths();
+                if (!earlierPaths.isEmpty()) {
+                    performColdRuns(lease -> executeColdRun(attempt, lease, FaultSet.EMPTY, earlierPaths) != null);
+                }
                 hasProbed = true;
             }
         } finally {

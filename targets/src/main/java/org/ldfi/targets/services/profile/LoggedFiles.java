@@ -12,6 +12,7 @@ import org.ldfi.model.ScopeLimit;
 import org.ldfi.targets.services.config.ServicesFile;
 import org.ldfi.targets.state.FileScan;
 import org.ldfi.targets.state.OutsideFiles;
+import org.ldfi.targets.state.WrittenFileRecord;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -28,6 +29,7 @@ public final class LoggedFiles {
     private final OutsideFiles outsideFiles;
     private final ProfileLog profileLog;
     private final Path directory;
+    private final WrittenFileRecord record;
     private final Set<String> loggedNames = new HashSet<>();
 
     public LoggedFiles(ServicesFile file, OutsideFiles outsideFiles, ProfileLog profileLog) {
@@ -36,6 +38,14 @@ public final class LoggedFiles {
         this.profileLog = profileLog;
         this.directory =
                 FileScan.findRealPath(file.directory().toString()).findFirst().orElse(file.directory());
+        this.record = new WrittenFileRecord(directory);
+    }
+
+    /** Returns the paths that earlier campaigns have seen created, and that this one has not seen written. */
+    public Set<Path> listEarlierPaths() {
+        Set<Path> paths = record.readPaths();
+        paths.removeAll(outsideFiles.findStatePaths());
+        return paths;
     }
 
     /** Returns whether a restart could show that a service depends on files. */
@@ -56,6 +66,9 @@ public final class LoggedFiles {
         List<String> changedNames = namesByIsNew.getOrDefault(false, List.of());
         if (!newNames.isEmpty() || !changedNames.isEmpty()) {
             profileLog.publishUpdate(new ProfileUpdate.WrittenFiles(newNames, changedNames));
+        }
+        if (!newNames.isEmpty()) {
+            record.addPaths(newNames.stream().map(directory::resolve).toList());
         }
     }
 
