@@ -47,5 +47,5 @@ Three of `TimeLimitTest`, two of `RestoreGuardsIT`, two of `ProxyKnownIssuesTest
 
 - **A gap for every call that only follows faults during a check.** A check that reads through a cache would deny a correct system its pass. So reads are the check's own, which
   `calls-during-check` says.
-- **The check between the repeated requests.** It may need the crashed instance, or work that awaits its recovery.
+- **The check between the repeated requests.** It may need the crashed instance, or work that awaits its recovery. It was [built later](bugs/unkeyed-check-of-repeats.md) for the checks that need neither.
 - **Repeats with a `reset`.** It may use the crashed instance's proxy, and its calls would count as untraced ones of the run.

@@ -10,3 +10,6 @@
   Pauses now have their own count, and the test has that case.
 - **Open:** if only the very first request falls back, its call is a coverage gap (`aFallbackAfterAPauseInTheVeryFirstRequestIsNoCoverageGap`, expected to fail).
   Ignoring that request would also ignore a call that a persistent cache saves afterwards, which could give a false pass.
+- **Why that has no fix:** One service calls a backup in its first request because the pause has timed out a health check. Another calls it to fill a cache in its database, and fails if that call does.
+  If the pause meets both, ldfi records the same first request, and no later request or restart makes the call in either. A further pause that brings the call back proves nothing, since the second service may have
+  that fallback too. A pass is right for the first and false for the second, so both get the gap. A new campaign, without the pause, tells them apart.

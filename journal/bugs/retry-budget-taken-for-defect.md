@@ -15,7 +15,7 @@ Python services with two replicas, `--fault-kinds crash` and a window of 2 s, on
 
 | system | 0.6.0 | before this fix | now |
 | --- | --- | --- | --- |
-| Bucket of two tokens, 0.3 for each request, random balancer | PASS in 1 of 3 campaigns, otherwise `incomplete` | a false finding in 1 of 1 | PASS in 2 of 2 |
+| Bucket of two tokens, 0.3 for each request, random balancer | PASS in 1 of 3 campaigns, otherwise `incomplete` | a false finding in 1 of 1 | PASS in 3 of 3 |
 | Three retries a second, round robin | PASS in 3 of 3 | PASS in 2 of 2 | PASS in 3 of 3 |
 
 So the first was unreliable in 0.6.0 and became worse. The second failed only at the simulation's request rate.

@@ -9,3 +9,5 @@
 - **Test:** `RunBoundaryTest`, `HttpRepeatsIT.aCallAfterTheWindowOfItsRunIsACoverageGap` and `aRetryWithTheContextOfAnEarlierRequestIsMissingEvidenceAlsoWithinItsWindow`.
 - **Cost:** Such a call first passes for late work, and lengthens the runs up to the window. Runs that share a copy (`concurrency`) cannot tell whose call it is, and are
   repeated alone.
+- **Why the rest has no fix:** One service retries the current request's call on a timer that has kept an old context. Another finishes the earlier request's work at that moment. Both send the same bytes at the same time.
+  A fault on that call tests the current request in the first, and gives a false finding in the second. Forwarded without a fault, the call stays untested in the first. So no treatment gives both a right verdict.

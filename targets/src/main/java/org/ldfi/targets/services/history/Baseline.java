@@ -191,6 +191,14 @@ public record Baseline(
         return hasOneShape && (!hasInstances || rotatingServices.isEmpty());
     }
 
+    /** Returns whether {@code run} has a status of 2xx, or that of one of these runs. */
+    public boolean hasUsualStatus(Observation run) {
+        return run.hasSuccessStatus()
+                || runs.stream()
+                        .anyMatch(other ->
+                                other.entry().result().equals(run.entry().result()));
+    }
+
     /** Returns whether {@code run} differs from some run of the baseline only in the replicas that it used. */
     public boolean containsShape(Observation run) {
         SortedMap<String, String> shape = run.getShape(false);

@@ -325,7 +325,7 @@ final class RecoveryCheck {
             return awaitWindow(series, cause);
         }
         if (failure == null) {
-            laterRun = watch.mode().repeatsRequest() ? awaitUsualCalls(series) : driver.findLastingFallback();
+            laterRun = watch.mode().repeatsRequest() ? awaitUsualCalls(series) : driver.findLastingFallback(1);
         }
         return laterRun == null ? failure : new FailedRun(cause.withLaterFailure(laterRun));
     }
@@ -335,6 +335,11 @@ final class RecoveryCheck {
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
         RunResult result = series.getResult(0);
         Observation laterRun = crashed.findFailureAfterRestart(driver, result);
+        // Many requests may evict the records that a check reads after the window, so they then follow it.
+        boolean hasCheck = environment.file.expectation().command() != null;
+        if (laterRun == null && !hasCheck) {
+            laterRun = driver.findLastingFallback(runner.countPassesAfterRestart());
+        }
         if (laterRun == null && CrashedInstances.needsWindow(watch)) {
             FailedRun failure = awaitWindow(series, result.run());
             if (failure != null) {
@@ -342,7 +347,8 @@ final class RecoveryCheck {
             }
             laterRun = crashed.findFailureAfterWindow(driver, result);
         }
-        laterRun = laterRun == null ? driver.findLastingFallback() : laterRun;
+        laterRun =
+                laterRun == null && hasCheck ? driver.findLastingFallback(runner.countPassesAfterRestart()) : laterRun;
         return laterRun == null ? null : new FailedRun(result.run().withLaterFailure(laterRun));
     }
 

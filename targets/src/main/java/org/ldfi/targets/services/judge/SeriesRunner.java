@@ -153,6 +153,16 @@ final class SeriesRunner {
         attempt.awaitTime(timeSinceStart.minus(environment.time.measureTimeSince(series.startNanos())));
     }
 
+    /** A restart breaks only the connections of a pool that earlier requests have used, and the pool may hand out the others first. */
+    int countPassesAfterRestart() {
+        if (watch.getFaults().size() > 1 || environment.file.repeatCount() == 1) {
+            return 1;
+        }
+        return Math.min(
+                watch.hasQuickPass() ? RepeatPolicy.DETECTION_PASS_COUNT : MIN_QUICK_BURST_LENGTH,
+                environment.getProfile().getRequestLimit(attempt.experiment()) - driver.getRequestCount());
+    }
+
     /** {@code series} may have broken only one worker or connection of many, above all if it has ended at its first failure. */
     int countRequiredPasses(Series series) {
         int passCount =

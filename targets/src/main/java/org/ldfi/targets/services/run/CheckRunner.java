@@ -21,11 +21,15 @@ import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.Results;
+import org.ldfi.model.ScopeLimit;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.services.checker.RepeatPolicy;
+import org.ldfi.targets.services.history.Baseline;
 import org.ldfi.targets.services.history.Failure;
+import org.ldfi.targets.services.history.FailureKind;
 import org.ldfi.targets.services.history.MessageMasks;
+import org.ldfi.targets.services.history.Observation;
 import org.ldfi.targets.services.process.ActiveClock;
 import org.ldfi.targets.services.process.Sandbox;
 import org.ldfi.targets.services.profile.OutdatedRunException;
@@ -35,6 +39,11 @@ import org.ldfi.targets.time.TimeSource;
 
 /** Runs and repeats {@code expect.command}, and keeps what runs without faults have shown about it. Thread-safe. */
 public final class CheckRunner {
+    public static final ScopeLimit GLOBAL_CHECK_LIMIT = new ScopeLimit(
+            "global-check",
+            "",
+            "what only expect.command would see after an omitted 'reset' or the restart of a crashed instance, since it reads the state of other runs");
+
     private static final String REPAIR_TEST_NAME = "repeats of the check during late_window_ms";
 
     private static final Pattern READING_CALL = Pattern.compile("[^.]+\\.(?:get|head|options)(?:\\..*)?");
@@ -192,8 +201,7 @@ public final class CheckRunner {
                 || control == null
                 || faultFree.equals(check.experiment())
                 || response.status() / 100 != 2
-                || (response.status() == control.status()
-                        && MessageMasks.maskBody(response.body()).equals(MessageMasks.maskBody(control.body())))
+                || isSameResponse(response, control)
                 || runCommand(
                                 new Check(
                                         check.sandbox(), faultFree, check.runId(), control, false, check.startNanos()),
@@ -234,6 +242,29 @@ public final class CheckRunner {
                 && outcomeCheck.checkBody(response) == null
                 && (check.experiment().equals(attempt.experiment()) || runCheck(faultedCheck) != null)
                 && !(failure.isFinal() && failsForUnusedId(faultedCheck, response));
+    }
+
+    /**
+     * Returns whether only the state of other runs can have failed {@code result}, which had no faults. It shows no fallback, since its calls and
+     * its response are those of {@code baseline}. Its check passes under the faults of {@code attempt}, and also fails for an unused run id.
+     */
+    public boolean failsByOtherRuns(ExperimentAttempt attempt, Baseline baseline, RunResult result)
+            throws IOException, InterruptedException {
+        Observation run = result.run();
+        Failure failure = Objects.requireNonNull(run.failure());
+        Response control = faultFreeResponses.get(attempt.experiment().withoutFaults());
+        return failure.kind() == FailureKind.CHECK
+                && control != null
+                && isSameResponse(result.check().response(), control)
+                && baseline.runs().stream()
+                        .anyMatch(other -> other.withFailure(failure).isLike(run))
+                && !hasViolation(attempt, result)
+                && failsByState(result.check());
+    }
+
+    private static boolean isSameResponse(Response response, Response other) {
+        return response.status() == other.status()
+                && MessageMasks.maskBody(response.body()).equals(MessageMasks.maskBody(other.body()));
     }
 
     /** Returns whether {@code check}, which has failed, may have counted other requests since the latest {@code reset}. */

@@ -15,7 +15,6 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.FaultKind;
 import org.ldfi.model.FaultSet;
-import org.ldfi.model.ScopeLimit;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.services.checker.RepeatPolicy;
 import org.ldfi.targets.services.checker.RunClassifier;
@@ -233,11 +232,7 @@ public final class SandboxDriver {
         boolean isGlobal = control.run().failure() == null && !checks.failsByState(control.check());
         environment.addFact(new ProfileFact.CheckScope(attempt.experiment().withoutFaults(), isGlobal));
         if (isGlobal) {
-            environment.gaps.addLimit(
-                    new ScopeLimit(
-                            "global-check",
-                            "",
-                            "what only expect.command would see after an omitted 'reset' or the restart of a crashed instance, since it reads the state of other runs"));
+            environment.gaps.addLimit(CheckRunner.GLOBAL_CHECK_LIMIT);
         }
         environment.invalidations.invalidateAttempts();
         attempt.checkCurrent();
@@ -448,13 +443,23 @@ public final class SandboxDriver {
                 this::mayBeReconnecting);
     }
 
-    /** A check may accept a fallback if it is told faults. Returns a request whose check is told none, and still fails after a window; or null. */
-    public @Nullable Observation findLastingFallback()
+    /** A check may accept a fallback if it is told faults. Returns null if {@code passCount} consecutive requests pass without that within a window, or else the failure. */
+    public @Nullable Observation findLastingFallback(int passCount)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        return environment.file.expectation().command() == null
-                        || (hasLostMemory && environment.getProfile().hasGlobalCheck(attempt.experiment()))
+        Duration window = getReconnectionWindow();
+        if (environment.file.expectation().command() != null
+                && !(hasLostMemory && environment.getProfile().hasGlobalCheck(attempt.experiment()))) {
+            Observation run = pollRequests(RunMode.JUDGED, passCount, window, false, SandboxDriver::mayRecover);
+            if (run == null
+                    || !hasLostMemory
+                    || !environment.executor.checks.failsByOtherRuns(attempt, baseline, getLatestResult())) {
+                return run;
+            }
+            environment.gaps.addLimit(CheckRunner.GLOBAL_CHECK_LIMIT);
+        }
+        return passCount <= 1
                 ? null
-                : pollRequests(RunMode.JUDGED, 1, getReconnectionWindow(), false, SandboxDriver::mayRecover);
+                : pollRequests(RunMode.CHECK_IGNORED, passCount, window, false, SandboxDriver::mayRecover);
     }
 
     private static boolean mayRecover(Observation failedRun) {
@@ -548,10 +553,12 @@ public final class SandboxDriver {
         return null;
     }
 
+    /** A caller that is reconnecting reports an error. A failure under a usual status is a wrong answer. */
     private boolean mayBeReconnecting(Observation failedRun) {
+        boolean reportsError = !baseline.hasUsualStatus(failedRun);
         return failedRun.isFinalFailure()
                 && !failedRun.hasHung()
-                && (!hasSuccessStatus(failedRun) || environment.getProfile().hasIdleFailure());
+                && (reportsError || environment.getProfile().hasIdleFailure());
     }
 
     /**
@@ -578,14 +585,6 @@ public final class SandboxDriver {
             run = executeRun(attempt.omitReset(), FaultSet.EMPTY, mode, true);
         }
         return firstRun;
-    }
-
-    /** A caller that is reconnecting reports an error. A failure under a status of 2xx, or one of the baseline, is a wrong answer. */
-    private boolean hasSuccessStatus(Observation run) {
-        return run.hasSuccessStatus()
-                || baseline.runs().stream()
-                        .anyMatch(other ->
-                                other.entry().result().equals(run.entry().result()));
     }
 
     /** Returns whether the faults of the attempt, or their end, close connections that callers keep. */

@@ -1,0 +1,104 @@
+package org.ldfi.targets.services;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.model.Fault;
+import org.ldfi.model.TargetException;
+import org.ldfi.targets.services.SimulatedCampaign.CampaignResult;
+
+/** Simulated callers and checks of an instance that loses its memory in a restart. */
+@Execution(ExecutionMode.CONCURRENT)
+class RestartSimulationTest extends SimulationTestBase {
+    private static final Fault STORE_CRASH = Fault.parse("crash:store.0");
+    private static final SystemSpec SPEC = createSpec(1, WINDOW);
+
+    /** Requests take turns in a pool, each of whose sessions begins with its first use. A lost one fails a request, and the defect never replaces it. */
+    @ParameterizedTest
+    @CsvSource({
+        "4, true, true",
+        "8, true, true",
+        "25, true, true",
+        "8, true, false",
+        "25, false, true",
+        "25, false, false"
+    })
+    void aPoolMustReplaceTheSessionsThatARestartHasLost(int poolSize, boolean isDefective, boolean hasCheck)
+            throws TargetException {
+        SimulatedSystem system = new SimulatedSystem(SPEC, directory);
+        system.frontFactory = (owner, unused) -> new SimulatedFront(system, SPEC) {
+            private final Map<Integer, Integer> killCountsBySession = new HashMap<>();
+            private int requestCount;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                int index = requestCount++ % poolSize;
+                if (system.sendCall("store.0", "/item", context) != OK) {
+                    return RecoveringFront.UNAVAILABLE;
+                }
+                if (killCountsBySession.computeIfAbsent(index, key -> system.storeKillCount) == system.storeKillCount) {
+                    return OK;
+                }
+                if (!isDefective) {
+                    killCountsBySession.remove(index);
+                }
+                return RecoveringFront.UNAVAILABLE;
+            }
+        };
+        String text = SPEC.formatServicesFile()
+                .replace("expect: {", "expect: {status: [200, 503], ")
+                .replace(hasCheck ? "" : ", command: '$SIMULATED'", "");
+
+        CampaignResult result = SimulatedCampaign.runCampaign(text, system, directory);
+
+        if (isDefective) {
+            assertThat(result.failuresByFault()).containsKey(STORE_CRASH);
+        } else {
+            assertPass(result);
+        }
+    }
+
+    /**
+     * The check needs the record of its own order and, unless it is told faults, those of all orders. The store loses them at each start.
+     * The defect omits the call to the store after a restart.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCheckThatAlsoReadsOtherRunsCountsOnlyForAFallback(boolean isDefective) throws TargetException {
+        CampaignResult result = runCampaign(SPEC, "", system -> new SimulatedFront(system, SPEC) {
+            private final Map<String, Integer> killCountsByOrder = new HashMap<>();
+            private final int firstKillCount = system.storeKillCount;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                boolean usesFallback = isDefective && firstKillCount != system.storeKillCount;
+                if (!usesFallback && system.sendCall("store.0", "/item", context) != OK) {
+                    return RecoveringFront.UNAVAILABLE;
+                }
+                killCountsByOrder.put(orderId, system.storeKillCount);
+                return OK;
+            }
+
+            @Override
+            boolean isViolated(String orderId) {
+                return (system.checkedStatus == OK && !killCountsByOrder.containsKey(orderId))
+                        || (!system.hasCheckedFaults
+                                && killCountsByOrder.values().stream()
+                                        .anyMatch(count -> count != system.storeKillCount));
+            }
+        });
+
+        if (isDefective) {
+            assertThat(result.failuresByFault()).containsKey(STORE_CRASH);
+        } else {
+            assertPass(result);
+            assertThat(result.limitKinds()).contains("global-check");
+        }
+    }
+}

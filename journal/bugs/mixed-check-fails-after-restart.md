@@ -1,0 +1,8 @@
+# A check with a keyed and a global assertion gave a false finding after a restart
+
+- **Found by** a model tester, with a billing double that keeps its charges in memory. It was a regression of the test for a fallback that never ends.
+- **Cause.** That test tells the check no fault, which enabled its assertion on all orders. A check counted as global only if it passed for an unused run id on a new system, which a keyed assertion prevents.
+- **Fix.** The failure is disregarded, with the limit `global-check`, if the request shows no fallback: its calls and response are those of the baseline. The check must also pass when it is told the faults, and fail for an unused run id.
+- **Test.** `RestartSimulationTest.aCheckThatAlsoReadsOtherRunsCountsOnlyForAFallback`.
+- **Rejected on paper.** A control with a restart by SIGTERM would excuse every fallback that follows a lost session or script, since a clean restart loses those too.
+- **Limit.** If the global assertion also applies under faults, its failure after a restart is still a finding. It equals that of a service which loses new writes.
