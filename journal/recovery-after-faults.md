@@ -66,6 +66,13 @@ A failure that needs several faulted requests takes 65 s to count, in each of up
 
 ## The time limit of `CrashedInstanceIT`
 
-Its campaigns had `--max-duration=4m`, and one ran out of it under load. They now have 10 minutes. The tests assert which verdict a crash gets, and none asserts a time or expects that limit to be reached: it only ends a
-campaign that hangs. The system's timing is unchanged. A passing campaign starts its Python check over a hundred times, so its time grows with the load: the nine tests took 193 s on four busy cores, and 359 s beside more work.
-Fewer checks would have meant fewer repeats.
+One of its campaigns once ran out of `--max-duration=4m` under load, and the limit was raised to 10 minutes. That was wrong, since a fault test's limits must not follow the system. It is 4 minutes again.
+
+| two campaigns at a time, on two cores that also ran | slowest test |
+| --- | --- |
+| The judge's simulations and other campaigns, before the 29 requests after a restart | 162 s |
+| A busy loop each | 169 s |
+| Up to seven other campaigns | 197 s |
+
+The system was not made faster. The slowest campaign sends about 145 requests, each of which waits for the test's `settle_ms` of 300 and starts a Python check. Its repeats already end after 30 s,
+so load lengthens only the rest. Fewer requests would mean fewer repeats.

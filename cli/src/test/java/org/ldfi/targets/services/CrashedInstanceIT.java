@@ -101,7 +101,7 @@ class CrashedInstanceIT {
                 file,
                 "--max-faults=1",
                 "--include=" + fault,
-                "--max-duration=10m",
+                "--max-duration=4m",
                 "--output",
                 directory.resolve("out"));
     }
