@@ -2,6 +2,7 @@ package org.ldfi.simulation;
 
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,20 @@ public final class CrashHooks {
     public static void checkCrash() {
         CallContext context = SimulationRun.CURRENT_CONTEXT.get();
         if (context != null && context.hasCrashed()) {
+            throw new MidRunCrashes.CrashError();
+        }
+    }
+
+    /** As {@link #checkCrash}, at the start of a {@code finally} or {@code catch} block. */
+    public static void skipBlock() {
+        CallContext context = SimulationRun.CURRENT_CONTEXT.get();
+        if (context != null && context.hasCrashed()) {
+            context.hasSkippedBlock = true;
+            StackWalker.getInstance()
+                    .walk(frames -> frames.dropWhile(
+                                    frame -> frame.getClassName().equals(CrashHooks.class.getName()))
+                            .findFirst())
+                    .ifPresent(frame -> context.getRun().skippedBlockListener.accept(frame.toStackTraceElement()));
             throw new MidRunCrashes.CrashError();
         }
     }
@@ -34,13 +49,24 @@ public final class CrashHooks {
         if (context != null && lock != null && isThreadLock(lock)) {
             context.getRun().crashes.removeResource(lock);
         } else {
-            checkCrash();
+            skipBlock();
         }
     }
 
     /** Any other lock stands for a remote one, which a crash leaves held. */
     private static boolean isThreadLock(Lock lock) {
-        return lock instanceof ReentrantLock || lock.getClass().getClassLoader() == null;
+        return isJdkLock(lock) || (!Instrumenter.isProjectClass(lock.getClass()) && wrapsJdkLock(lock));
+    }
+
+    private static boolean isJdkLock(@Nullable Object object) {
+        return object instanceof ReentrantLock
+                || (object instanceof Lock && object.getClass().getClassLoader() == null);
+    }
+
+    /** The wrapper's calls of that lock have no hooks, unless it is the project's. */
+    private static boolean wrapsJdkLock(Lock lock) {
+        return Stream.of(lock.getClass().getDeclaredFields())
+                .anyMatch(field -> field.trySetAccessible() && isJdkLock(Fields.readField(lock, field.getName())));
     }
 
     private static void releaseLock(Lock lock) {

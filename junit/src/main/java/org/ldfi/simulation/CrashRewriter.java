@@ -81,7 +81,7 @@ final class CrashRewriter {
                 .map(rewriter::findBlockStart)
                 .toList();
         blockStarts.forEach(
-                start -> method.instructions.insertBefore(start, callHook(CrashHooks.class, "checkCrash", "()V")));
+                start -> method.instructions.insertBefore(start, callHook(CrashHooks.class, "skipBlock", "()V")));
         for (AbstractInsnNode instruction : method.instructions.toArray()) {
             if (instruction instanceof MethodInsnNode call
                     && call.getOpcode() != Opcodes.INVOKESPECIAL

@@ -57,7 +57,7 @@ final class MidRunCrashes {
     void saveThreadLocals(CallContext holder) {
         if (isPossible) {
             ThreadLocalSnapshot snapshot = new ThreadLocalSnapshot();
-            addResource(holder, snapshot, snapshot::restoreValues);
+            addResource(holder, snapshot, () -> snapshot.restoreValues(holder.hasSkippedBlock));
         }
     }
 

@@ -37,6 +37,7 @@ final class SimulationRun {
     final Timeline timeline;
     final VirtualClock clock;
     final MidRunCrashes crashes;
+    final Consumer<StackTraceElement> skippedBlockListener;
     final SharedObjects sharedObjects = new SharedObjects(this);
     /** What the handlers have thrown, innermost first. */
     final List<Throwable> exceptions = new ArrayList<>();
@@ -74,7 +75,9 @@ final class SimulationRun {
             Experiment experiment,
             Timeline timeline,
             VirtualClock clock,
-            Consumer<Error> errorListener) {
+            Consumer<Error> errorListener,
+            Consumer<StackTraceElement> skippedBlockListener) {
+        this.skippedBlockListener = skippedBlockListener;
         this.simulation = simulation;
         this.experiment = experiment;
         this.timeline = timeline;

@@ -3,16 +3,18 @@ package org.ldfi.simulation;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.Reference;
+import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Stack;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link ThreadLocal} values of this thread, with the elements of those that are stacks. No public API lists them, or reads one without its initializer. */
+/** The {@link ThreadLocal} values of this thread, with the elements of those that are collections of the JDK. No public API lists them, or reads one without its initializer. */
 final class ThreadLocalSnapshot {
     private static final List<VarHandle> MAP_FIELDS =
             List.of(findField("Thread", "threadLocals"), findField("Thread", "inheritableThreadLocals"));
@@ -20,30 +22,50 @@ final class ThreadLocalSnapshot {
     private static final VarHandle VALUE_FIELD = findField("ThreadLocal$ThreadLocalMap$Entry", "value");
 
     private final IdentityHashMap<ThreadLocal<@Nullable Object>, @Nullable Object> valuesByVariable = readValues();
-    private final IdentityHashMap<Collection<Object>, List<Object>> elementsByStack = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, List<?>> elementsByCollection = new IdentityHashMap<>();
 
-    @SuppressWarnings("unchecked")
     ThreadLocalSnapshot() {
         for (Object value : valuesByVariable.values()) {
-            // Any other object may be a store that the test shares among its handlers.
-            if (value instanceof Deque || value instanceof Stack) {
-                Collection<Object> stack = (Collection<Object>) value;
-                elementsByStack.put(stack, new ArrayList<>(stack));
+            if ((value instanceof Collection || value instanceof Map)
+                    && value.getClass().getClassLoader() == null) {
+                elementsByCollection.put(value, listElements(value));
             }
         }
     }
 
-    void restoreValues() {
+    /** A collection other than a stack may be a store that the test shares, so it is restored only with {@code hasSkippedBlock}. */
+    @SuppressWarnings("unchecked")
+    void restoreValues(boolean hasSkippedBlock) {
         readValues().keySet().stream()
                 .filter(variable -> !valuesByVariable.containsKey(variable))
                 .forEach(ThreadLocal::remove);
         valuesByVariable.forEach(ThreadLocal::set);
-        elementsByStack.forEach((stack, elements) -> {
-            if (!elements.equals(new ArrayList<>(stack))) {
-                stack.clear();
-                stack.addAll(elements);
+        elementsByCollection.forEach((collection, elements) -> {
+            boolean isRestored = hasSkippedBlock || collection instanceof Deque || collection instanceof Stack;
+            if (!isRestored || elements.equals(listElements(collection))) {
+                return;
+            }
+            try {
+                if (collection instanceof Map) {
+                    Map<Object, Object> map = (Map<Object, Object>) collection;
+                    map.clear();
+                    ((List<Map.Entry<?, ?>>) elements).forEach(entry -> map.put(entry.getKey(), entry.getValue()));
+                } else {
+                    ((Collection<Object>) collection).clear();
+                    ((Collection<Object>) collection).addAll(elements);
+                }
+            } catch (UnsupportedOperationException e) {
+                // It is a read-only view of a collection that has another owner.
             }
         });
+    }
+
+    private static List<?> listElements(Object collection) {
+        return collection instanceof Map<?, ?> map
+                ? map.entrySet().stream()
+                        .map(AbstractMap.SimpleImmutableEntry::new)
+                        .toList()
+                : new ArrayList<>((Collection<?>) collection);
     }
 
     @SuppressWarnings("unchecked")

@@ -10,11 +10,15 @@ import static org.mockito.Mockito.verify;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
@@ -33,6 +37,7 @@ import org.ldfi.model.Request;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.MethodNode;
+import org.slf4j.fixtures.LockWrapper;
 
 class MidRunCrashesTest {
     /** The slow call runs first, so only a further pass shows it the crash that the fast call causes. */
@@ -222,6 +227,68 @@ class MidRunCrashesTest {
         assertThatThrownBy(tenant::get).hasMessage("no tenant");
         assertThat(locale.get()).isNull();
         assertThat(scopes.get()).containsExactly("caller");
+    }
+
+    @Test
+    void crashRestoresAThreadLocalMapOnlyIfItSkipsABlock() {
+        ThreadLocal<Map<String, String>> values = ThreadLocal.withInitial(HashMap::new);
+        values.get().put("user", "alice");
+
+        listEventsUnderCrash((context, events) -> {
+            values.get().put("order", "saved");
+            context.incrementCounter("orders");
+        });
+        listEventsUnderCrash((context, events) -> {
+            values.get().put("tenant", "shop");
+            try {
+                context.incrementCounter("orders");
+            } finally {
+                values.get().remove("tenant");
+            }
+        });
+
+        assertThat(values.get()).containsOnlyKeys("user", "order");
+    }
+
+    @Test
+    void crashReleasesALibrarysWrapperOfAJdkLock() {
+        ReadWriteLock lock = new ReentrantReadWriteLock();
+
+        listEventsUnderCrash((context, events) -> {
+            Lock readLock = new LockWrapper(lock.readLock());
+            readLock.lock();
+            try {
+                context.incrementCounter("orders");
+            } finally {
+                readLock.unlock();
+            }
+        });
+
+        assertThat(lock.writeLock().tryLock()).isTrue();
+    }
+
+    @Test
+    void stateThatASkippedBlockLeavesForTheNextRunNamesThatBlock() {
+        Semaphore permits = new Semaphore(1);
+        SimulationTarget target = new SimulationTarget(simulation -> simulation
+                .addService("shop", 1, context -> {
+                    if (!permits.tryAcquire()) {
+                        return "busy";
+                    }
+                    try {
+                        context.incrementCounter("orders");
+                        return "ok";
+                    } finally {
+                        permits.release();
+                    }
+                })
+                .setClient(context -> callShop(context, "")));
+
+        Evidence evidence = target.run(
+                new Experiment(1, Request.EMPTY, FaultSet.parse(List.of("crash-before:shop@1#increment-1"))));
+
+        assertThat(evidence.nondeterminism())
+                .contains("skipped the finally or catch blocks", "MidRunCrashesTest.java:");
     }
 
     @Test
