@@ -29,6 +29,16 @@ The first checker has two changed lines, because `Finding` has other members. Fo
 - `v2f`: races-320000100 races-320000226 races-320000267 races-320000559
 
 A later build had a regression that the checker of version 2 found at once: [a set listed twice](bugs/given-fault-lists-a-set-twice.md).
+On 850cea60 with that fix and the change below, 10,567 more cases agreed and none differed, in the same proportions and from seed 340,000,000. 613 were skipped, and these 45 timed out:
+
+- `differential extended`: 340018463
+- `v1`: causes-340010333 counters-340006834 large-340007309 large-340009004 wide-340007503 wide-340010758 wide-340011028
+- `v1f`: medium-340005287 wide-340005283 wide-340005508 wide-340005553
+- `v2`: classes-340000919 classes-340001135 classes-340001873 classes-340002197 classes-340002323 classes-340002728 counters-340000754 counters-340000826 counters-340000925
+  counters-340001020 counters-340001164 counters-340002019 counters-340002523 counters-340002662 races-340000764 races-340001016 races-340001484 races-340001835 races-340002011
+  small-340000767 small-340001032 small-340001541 small-340001662 small-340001743 small-340001761 small-340001806 small-340002360 small-340002364 telemetry-340001904 telemetry-340002084
+  telemetry-340002313 telemetry-340002633
+- `v2f`: races-340000238
 
 ## playback.yaml
 
