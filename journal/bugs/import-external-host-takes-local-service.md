@@ -3,5 +3,5 @@
 - **Found by:** an independent model tester of 0.7.0.
 - **Symptom:** A call to `api.example.com` lost its route's retries, because an unrelated Service `api` has a port named `https`.
 - **Cause:** 4506f5ad took the first label of any host for the name of a Service.
-- **Fix:** Only a host of the form `NAME`, `NAME.NAMESPACE` or `NAME.NAMESPACE.svc` names a Service. An external host of two labels has that form too, and keeps the less tolerant result.
+- **Fix:** Only a host of the form `NAME`, `NAME.NAMESPACE` or `NAME.NAMESPACE.svc` names a Service. An external host of two labels has that form too, and is known by the ServiceEntry or VirtualService that names it, since Istio completes no host that has a dot.
 - **Test:** `RequestedHostTest.onlyAHostInTheClusterHasTheServiceOfItsFirstLabel`, which failed before the fix.

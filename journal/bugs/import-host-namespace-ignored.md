@@ -11,7 +11,10 @@
 | case | cause | fix |
 | --- | --- | --- |
 | A route's short destination lost its DestinationRule. | It was resolved in the caller's namespace. | It gets that of its VirtualService. |
-| A call through an ExternalName lost its route. | The alias counted as a Service of its own. | It does not, and a short host never excludes a rule. |
+| A call through an ExternalName lost its route. | The alias counted as a Service of its own. | The host that it stands for is compared. |
 | Traces from `staging` lost the primary's Service of `prod`. | Services of other namespaces were dropped. | They are dropped only if the called one is declared. |
+
+A third tester found that the second version had given up two cases of the first test, and gave an alias the route of any namesake. Both cases are back. A short host excludes the rules of other
+namespaces if the caller's has that Service and may have the callee's pods.
 
 The tests are `aNamesakeBesideTheCallerHidesNoRule` and `tracesFromACopyOfTheManifestsKeepTheirService`.

@@ -35,6 +35,8 @@ final class KubernetesCluster {
     private final Map<String, String> servicesByHost = new HashMap<>();
     private final Map<String, List<ConfigNode>> serviceResourcesByName;
     private final Map<String, List<ConfigNode>> namespacesByName;
+    /** The hosts of ServiceEntries and VirtualServices that are outside the cluster. Istio completes no host that has a dot. */
+    private final Set<String> externalHosts;
 
     KubernetesCluster(List<ConfigNode> resources, Set<String> serviceNames, Collection<String> omissions) {
         this.serviceNames = serviceNames;
@@ -45,6 +47,12 @@ final class KubernetesCluster {
                         .computeIfAbsent(service, key -> new ArrayList<>())
                         .add(workload)));
         namespacesByName = groupByName(resources, "Namespace");
+        externalHosts = resources.stream()
+                .filter(resource -> resource.hasKind("ServiceEntry") || resource.hasKind("VirtualService"))
+                .flatMap(resource -> resource.listTexts("spec", "hosts").stream())
+                .map(host -> host.toLowerCase(Locale.ROOT))
+                .filter(host -> host.contains(".") && !host.contains(".svc"))
+                .collect(Collectors.toSet());
         serviceResourcesByName = groupByName(resources, "Service");
         serviceResourcesByName.forEach(
                 (name, documents) -> addService(MeshNames.formatName(name), documents, omissions));
@@ -158,6 +166,7 @@ final class KubernetesCluster {
     /** The traces may be from a copy of the manifests in a namespace that they do not declare. */
     private List<ConfigNode> listNamedServices(Set<String> hosts) {
         return hosts.stream()
+                .filter(host -> !externalHosts.contains(host))
                 .flatMap(host -> ServiceHost.parse(host).stream())
                 .flatMap(host -> serviceResourcesByName.getOrDefault(host.name(), List.of()).stream()
                         .filter(resource ->
@@ -246,14 +255,16 @@ final class KubernetesCluster {
         if (calledHosts.isEmpty()) {
             return Match.YES;
         }
-        return Match.ofCases(calledHosts.stream().map(calledHost -> {
+        return Match.ofCases(calledHosts.stream().map(requestedHost -> {
+            String calledHost = findAliasTarget(call.caller(), requestedHost, host, ruleNamespace)
+                    .orElse(requestedHost);
             // Within a cluster, a name with two labels is that of a Service and its namespace.
             String firstLabel = MeshNames.formatName(calledHost.split("\\.", 2)[0]);
             String name = calledHost.matches("[^.]+\\.[^.]+") && !calledHost.equalsIgnoreCase(host)
                     ? firstLabel
                     : MeshNames.formatHostName(calledHost);
             if (name.equalsIgnoreCase(MeshNames.formatHostName(host))) {
-                return matchHostNamespace(call.caller(), calledHost, host, ruleNamespace);
+                return matchHostNamespace(call, calledHost, host, ruleNamespace);
             }
             if (servicesByHost.containsKey(name)) {
                 return Match.NO;
@@ -262,8 +273,27 @@ final class KubernetesCluster {
         }));
     }
 
-    /** Compares two hosts with one name. Only a host that names the namespace of a declared Service excludes the rules of another. */
-    private Match matchHostNamespace(String caller, String calledHost, String host, String ruleNamespace) {
+    /** Returns the host for which {@code requestedHost} is an ExternalName, if {@code host} has its name in another namespace. */
+    private Optional<String> findAliasTarget(String caller, String requestedHost, String host, String ruleNamespace) {
+        Optional<ServiceHost> ruleHost = ServiceHost.parse(ServiceHost.addNamespace(host, ruleNamespace));
+        return ServiceHost.parse(requestedHost)
+                .flatMap(requested -> serviceResourcesByName.getOrDefault(requested.name(), List.of()).stream()
+                        .filter(resource -> {
+                            String namespace = Workload.getNamespace(resource);
+                            boolean isRequested = requested.namespace().isEmpty()
+                                    ? matchNamespace(caller, namespace) == Match.YES
+                                    : requested.namespace().equals(namespace);
+                            return isRequested
+                                    && ruleHost.filter(other -> other.name().equals(requested.name())
+                                                    && !other.mayBeInNamespace(namespace))
+                                            .isPresent();
+                        })
+                        .flatMap(resource -> resource.findText("spec", "externalName").stream())
+                        .min(Comparator.naturalOrder()));
+    }
+
+    /** Compares two hosts with one name. Only a declared Service excludes the rules of another namespace. */
+    private Match matchHostNamespace(TracedCall call, String calledHost, String host, String ruleNamespace) {
         String namespace = ServiceHost.parse(ServiceHost.addNamespace(host, ruleNamespace))
                 .map(ServiceHost::namespace)
                 .orElse("");
@@ -273,9 +303,12 @@ final class KubernetesCluster {
         } else if (!called.namespace().isEmpty()) {
             return isDeclared(called) ? Match.NO : Match.MAYBE;
         }
-        boolean hasLocalNamesake = listServiceNamespaces(called.name())
-                .anyMatch(other -> !other.equals(namespace) && matchNamespace(caller, other) == Match.YES);
-        return hasLocalNamesake ? Match.MAYBE : Match.YES;
+        // A short name may also be from peer.service, and mean a callee elsewhere.
+        return listServiceNamespaces(called.name())
+                .filter(other -> !other.equals(namespace) && matchNamespace(call.caller(), other) == Match.YES)
+                .map(local -> matchNamespace(call.callee().service(), local) == Match.NO ? Match.MAYBE : Match.NO)
+                .findFirst()
+                .orElse(Match.YES);
     }
 
     /** Returns the Services and workloads of {@code service}. */

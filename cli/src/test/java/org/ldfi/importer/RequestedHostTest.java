@@ -113,7 +113,7 @@ class RequestedHostTest {
             bank                          | bank.prod.svc.cluster.local   | attempts: 5  # configured; failover: true
             bank.legacy.svc.cluster.local | bank.prod.svc.cluster.local   | !attempts: 5; !failover: true
             bank.legacy                   | bank                          | !attempts: 5; !failover: true
-            bank                          | bank.legacy.svc.cluster.local | !attempts: 5
+            bank                          | bank.legacy.svc.cluster.local | !attempts: 5; !assumed from
             bank.staging                  | bank.prod.svc.cluster.local   | !attempts: 5; assumed from
             """)
     void theNamespaceOfTheHostSelectsTheRoute(String host, String routeHost, String expectedParts) {
@@ -159,7 +159,10 @@ class RequestedHostTest {
     @CsvSource(delimiter = '|', textBlock = """
             bank.prod  | selector: {app: other}                                     | attempts: 5  # configured; failover: false; !assumed from
             bank       | type: ExternalName, externalName: bank.prod.svc.cluster.local | attempts: 5  # configured; failover: false
-            bank.front | type: ExternalName, externalName: bank.prod.svc.cluster.local | !failover: true; assumed from
+            bank.front | type: ExternalName, externalName: bank.prod.svc.cluster.local | attempts: 5  # configured; failover: false
+            bank       | type: ExternalName, externalName: bank.legacy.svc.cluster.local | !attempts: 5
+            bank       | type: ExternalName, externalName: bank.partner.example     | !attempts: 5
+            bank       | selector: {app: other}                                     | !attempts: 5; !failover: true
             """)
     void aNamesakeBesideTheCallerHidesNoRule(String host, String namesakeSpec, String expectedParts) {
         createSources(host, "bank")
@@ -193,6 +196,7 @@ class RequestedHostTest {
     @ParameterizedTest
     @CsvSource({
         "api.example.com, attempts: 5",
+        "api.test, attempts: 5",
         "api.prod, !attempts: 5",
         "api.staging, !attempts: 5",
         "api.staging.svc.cluster.local, !attempts: 5",
@@ -209,7 +213,7 @@ class RequestedHostTest {
                 .addConfig(
                         "k8s.yaml",
                         SERVICE.formatted("api, namespace: prod", "ports: [{name: https, port: 80}]"),
-                        ROUTE.formatted(host))
+                        ROUTE.formatted(host.replaceFirst("\\.(?:prod|staging)$", "$0.svc.cluster.local")))
                 .assertMesh(expectedParts);
     }
 
