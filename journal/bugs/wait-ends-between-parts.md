@@ -7,5 +7,6 @@
   `wait` ends up to 10 s later after a `run` was killed.
 - **Test:** `ClusterGroupsIT`, `CampaignGroupTest.aGroupIsDrivenUntilItsClientFinishesOrFallsSilent`.
 
-**The first fix was incomplete.** A model tester read that a new leader has no heartbeat for about a second, so `wait` could still end. It now starts with 10 s for each campaign that lacks parts
+**The first fix was incomplete.** A model tester read that a new leader has no heartbeat for about a second, so `wait` could still end. It now starts with 10 s for each campaign with a part that is missing or has no verdict
 (`CampaignGroupTest.aNewLeaderAwaitsTheHeartbeatOfAGroupWithMissingParts`). A campaign whose `run` is dead then shows as running for that long after an election.
+At first only a missing part counted, and a second tester showed the same end during a resume, which has all its parts (`aNewLeaderAwaitsTheHeartbeatOfAGroupThatARunMayBeResuming`).

@@ -255,7 +255,7 @@ final class Leader {
                 .setRetention(term.options.retention());
         term.executeAfter(proposer.proposeCommand(Command.newBuilder().setLeaderStart(start)), failure -> {
             if (failure == null) {
-                driverLeases.grantInitialLeases(term.state.getGroups().getGroups(), term.getTimeMs());
+                driverLeases.grantInitialLeases(term.state, term.getTimeMs());
                 started.complete(null);
                 runTick();
             } else if (failure instanceof UnavailableException) {

@@ -168,6 +168,10 @@ class CampaignGroupTest {
         long id =
                 group.createSubmitter(true).submitPart(0, group.parts().get(0)).getCampaignId();
         long submittedId = defineGroup("submitted", 2, 0).submitAllParts(false);
+        cluster.simulator.runUntil(
+                () -> !cluster.getCampaign(submittedId).isRunning()
+                        && !cluster.getCampaign(submittedId + 1).isRunning(),
+                60_000);
         client.sendHeartbeat("night", true);
 
         cluster.getLeader().restart();
@@ -176,6 +180,21 @@ class CampaignGroupTest {
         assertThat(client.getGroup(submittedId).isDriven()).isFalse();
         cluster.simulator.runFor(10_000);
         assertThat(client.getGroup(id).isDriven()).isFalse();
+    }
+
+    @Test
+    void aNewLeaderAwaitsTheHeartbeatOfAGroupThatARunMayBeResuming() {
+        CampaignDefinition limited =
+                definePart("limited", 0).toBuilder().setMaxExperiments(1).build();
+        long id = SimulatedGroup.create(cluster, "night", List.of(limited, limited))
+                .submitAllParts(false);
+        long undividedId = cluster.submit(limited.toBuilder());
+        List.of(id, id + 1, undividedId).forEach(campaignId -> cluster.awaitEnd(campaignId, 60_000));
+
+        cluster.getLeader().restart();
+
+        assertThat(client.getGroup(id).isDriven()).isTrue();
+        assertThat(client.getGroup(undividedId).isDriven()).isFalse();
     }
 
     private void endCampaignAfter(long delayMs, String key) {
