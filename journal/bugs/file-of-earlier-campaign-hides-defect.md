@@ -5,7 +5,11 @@
 - **Wrong guess.** It was first called inherent, since no run can tell that file from a part of the deployment. One can: a request writes a hidden cache again, but no hidden program or configuration.
 - **Fix.** Each process records the paths that it has seen created, in the temporary directory. A later one hides those that still exist for one request without faults, and treats what that writes as state.
 - **Tests.** `ColdStartIT.aFileThatOnlyAnEarlierProcessOfLdfiSawWrittenHidesNoDefect`, and `aRecordedFileThatNoRequestWritesAgainIsNoState` for a file that another program has created.
-- **Cost.** One cold start, if such a file exists.
+- **Cost.** One cold start for each request, while such a file exists that no request has written again.
+
+A model tester found two defects in the first version. It hid the files only for the campaign's first request (`theRecordedFileOfEachRequestIsState`). And it recorded only names, so it hid a token file that
+the user had since replaced; the service logged in again, which revoked that token. The record now has each file's modification time (`aRecordedFileThatHasBeenReplacedIsNotHidden`).
+A token file that a request has created is still hidden, as it is within the campaign that sees it written.
 
 ## What remains
 

@@ -8,7 +8,9 @@ import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -71,6 +73,36 @@ class ColdStartIT extends CampaignTestBase {
 
         try (ServiceEnvironment environment = createEnvironment("write_once_cache", "")) {
             assertThat(new HttpTarget(environment).run(STORE_ERROR).passed()).isFalse();
+        }
+    }
+
+    @Test
+    void aRecordedFileThatHasBeenReplacedIsNotHidden() throws Exception {
+        Path token = Files.createFile(directory.toRealPath().resolve("token.txt"));
+        WrittenFileRecord record = new WrittenFileRecord(directory);
+        record.addPaths(List.of(token));
+        assertThat(record.readPaths()).containsExactly(token);
+
+        Files.setLastModifiedTime(token, FileTime.fromMillis(0));
+
+        assertThat(record.readPaths()).isEmpty();
+    }
+
+    @Test
+    void theRecordedFileOfEachRequestIsState() throws Exception {
+        Path system = Files.createDirectory(directory.resolve("system")).toRealPath();
+        List<Path> paths = List.of(Files.createFile(system.resolve("a")), Files.createFile(system.resolve("b")));
+        new WrittenFileRecord(system).addPaths(paths);
+        String check =
+                "expect: {command: 'for name in a b; do case $LDFI_REQUEST in *plan_$name*) test -e $name || touch $name;; esac; done'}";
+
+        try (ServiceEnvironment environment = createEnvironment("snapshot_file --fixed", check)) {
+            HttpTarget target = new HttpTarget(environment);
+            for (String plan : List.of("plan_a", "plan_b")) {
+                target.run(new Experiment(1, new Request(Map.of("plan", plan)), FaultSet.EMPTY));
+            }
+
+            assertThat(environment.pool.getOutsideFiles().findStatePaths()).containsAll(paths);
         }
     }
 

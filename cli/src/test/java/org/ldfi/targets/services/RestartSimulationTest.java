@@ -3,7 +3,9 @@ package org.ldfi.targets.services;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,5 +102,33 @@ class RestartSimulationTest extends SimulationTestBase {
             assertPass(result);
             assertThat(result.limitKinds()).contains("global-check");
         }
+    }
+
+    /** The check needs the record of its own order, unless it is told faults. After a restart, the store discards each record, and still answers 200. */
+    @ParameterizedTest
+    @ValueSource(ints = {SimulatedFront.OK, RecoveringFront.UNAVAILABLE})
+    void aSilentLossAfterARestartIsFound(int statusUnderFaults) throws TargetException {
+        CampaignResult result = runCampaign(SPEC, "", system -> new SimulatedFront(system, SPEC) {
+            private final Set<String> orderIds = new HashSet<>();
+            private final int firstKillCount = system.storeKillCount;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                if (system.sendCall("store.0", "/item", context) != OK) {
+                    return statusUnderFaults;
+                }
+                if (firstKillCount == system.storeKillCount) {
+                    orderIds.add(orderId);
+                }
+                return OK;
+            }
+
+            @Override
+            boolean isViolated(String orderId) {
+                return !system.hasCheckedFaults && system.checkedStatus == OK && !orderIds.contains(orderId);
+            }
+        });
+
+        assertThat(result.failuresByFault()).containsKey(STORE_CRASH);
     }
 }

@@ -6,6 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -33,13 +35,17 @@ public final class WrittenFileRecord {
         this.recordFile = Path.of(System.getProperty("java.io.tmpdir"), "ldfi-written-files-" + key);
     }
 
-    /** Returns the recorded paths that still exist. A record of another user is disregarded. */
+    /** Returns the recorded files that nothing has written since. A record of another user is disregarded. */
     public Set<Path> readPaths() {
         try {
             if (Files.getOwner(recordFile, LinkOption.NOFOLLOW_LINKS).getName().equals(userName)) {
-                return Files.readAllLines(recordFile).stream()
-                        .filter(name -> name.startsWith("/"))
-                        .flatMap(FileScan::findRealPath)
+                List<String> lines = Files.readAllLines(recordFile);
+                List<Path> paths = lines.stream()
+                        .flatMap(line -> FileScan.findRealPath(line.substring(line.indexOf(' ') + 1)))
+                        .toList();
+                return FileScan.scanPaths(paths).versionsByFile().entrySet().stream()
+                        .filter(entry -> lines.contains(formatLine(entry)))
+                        .map(Map.Entry::getKey)
                         .collect(Collectors.toCollection(TreeSet::new));
             }
         } catch (IOException e) {
@@ -48,13 +54,16 @@ public final class WrittenFileRecord {
         return new TreeSet<>();
     }
 
-    /** Adds those {@code paths} that are no logs. */
+    /** Adds the files at or below {@code paths} in their present version, apart from logs. */
     public void addPaths(Collection<Path> paths) {
         Set<Path> earlierPaths = readPaths();
-        String text = Stream.concat(earlierPaths.stream(), paths.stream().filter(path -> !FileScan.isLog(path)))
-                .map(Path::toString)
-                .filter(name -> name.lines().count() == 1)
-                .distinct()
+        List<Path> allPaths =
+                Stream.concat(earlierPaths.stream(), paths.stream()).toList();
+        String text = FileScan.scanPaths(allPaths).versionsByFile().entrySet().stream()
+                .filter(entry -> !FileScan.isLog(entry.getKey()))
+                .map(WrittenFileRecord::formatLine)
+                .filter(line -> line.lines().count() == 1)
+                .sorted()
                 .limit(MAX_PATH_COUNT)
                 .collect(Collectors.joining("\n"));
         try {
@@ -64,5 +73,10 @@ public final class WrittenFileRecord {
         } catch (IOException e) {
             LOGGER.warn("cannot write {}: {}", recordFile, e.toString());
         }
+    }
+
+    /** The lines of older files sort first. */
+    private static String formatLine(Map.Entry<Path, FileScan.Version> file) {
+        return file.getValue().modificationTime() + " " + file.getKey();
     }
 }

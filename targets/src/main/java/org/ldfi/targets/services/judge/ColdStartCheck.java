@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.ldfi.model.Experiment;
 import org.ldfi.model.FaultSet;
 import org.ldfi.model.InputException;
 import org.ldfi.model.Results;
@@ -47,6 +49,7 @@ final class ColdStartCheck {
 
     private final ServiceEnvironment environment;
     private final ReentrantLock probeLock = new ReentrantLock();
+    private final Set<Experiment> probedRequests = new HashSet<>();
     private boolean hasProbed;
     /** Why cold starts are impossible, or null. */
     private volatile @Nullable String unavailableReason;
@@ -103,14 +106,16 @@ final class ColdStartCheck {
         try {
             if (!hasProbed) {
                 performColdRuns(lease -> executeColdRun(attempt, lease, FaultSet.EMPTY, Set.of()) != null);
-                // Such a file counts as state only if a request writes it again, since another program may have created
-                // it.
-                Set<Path> earlierPaths = environment.loggedFiles.listEarlierPaths();
-                if (!earlierPaths.isEmpty()) {
-                    performColdRuns(lease -> executeColdRun(attempt, lease, FaultSet.EMPTY, earlierPaths) != null);
-                }
                 hasProbed = true;
             }
+            // Such a file counts as state only if a request writes it again, since another program may have created it.
+            Experiment faultFree = attempt.experiment().withoutFaults();
+            Set<Path> earlierPaths =
+                    probedRequests.contains(faultFree) ? Set.of() : environment.loggedFiles.listEarlierPaths();
+            if (!earlierPaths.isEmpty()) {
+                performColdRuns(lease -> executeColdRun(attempt, lease, FaultSet.EMPTY, earlierPaths) != null);
+            }
+            probedRequests.add(faultFree);
         } finally {
             probeLock.unlock();
         }

@@ -44,7 +44,8 @@ public final class LoggedFiles {
     /** Returns the paths that earlier campaigns have seen created, and that this one has not seen written. */
     public Set<Path> listEarlierPaths() {
         Set<Path> paths = record.readPaths();
-        paths.removeAll(outsideFiles.findStatePaths());
+        Set<Path> statePaths = outsideFiles.findStatePaths();
+        paths.removeIf(path -> statePaths.stream().anyMatch(path::startsWith));
         return paths;
     }
 
@@ -58,7 +59,8 @@ public final class LoggedFiles {
         if (!mayHoldState()) {
             return;
         }
-        Map<Boolean, List<String>> namesByIsNew = outsideFiles.findStatePaths().stream()
+        Set<Path> paths = outsideFiles.findStatePaths();
+        Map<Boolean, List<String>> namesByIsNew = paths.stream()
                 .filter(path -> loggedNames.add(formatName(path)))
                 .collect(Collectors.partitioningBy(
                         outsideFiles::isNew, Collectors.mapping(this::formatName, Collectors.toList())));
@@ -67,8 +69,9 @@ public final class LoggedFiles {
         if (!newNames.isEmpty() || !changedNames.isEmpty()) {
             profileLog.publishUpdate(new ProfileUpdate.WrittenFiles(newNames, changedNames));
         }
-        if (!newNames.isEmpty()) {
-            record.addPaths(newNames.stream().map(directory::resolve).toList());
+        List<Path> createdPaths = paths.stream().filter(outsideFiles::isNew).toList();
+        if (!createdPaths.isEmpty()) {
+            record.addPaths(createdPaths);
         }
     }
 

@@ -245,10 +245,10 @@ public final class CheckRunner {
     }
 
     /**
-     * Returns whether only the state of other runs can have failed {@code result}, which had no faults. It shows no fallback, since its calls and
-     * its response are those of {@code baseline}. Its check passes under the faults of {@code attempt}, and also fails for an unused run id.
+     * Returns whether the state of other runs may have failed {@code result}, which had no faults. It shows no fallback, since its calls and
+     * its response are those of {@code baseline}. Its check passes under the faults of {@code attempt}.
      */
-    public boolean failsByOtherRuns(ExperimentAttempt attempt, Baseline baseline, RunResult result)
+    public boolean mayFailByOtherRuns(ExperimentAttempt attempt, Baseline baseline, RunResult result)
             throws IOException, InterruptedException {
         Observation run = result.run();
         Failure failure = Objects.requireNonNull(run.failure());
@@ -258,8 +258,7 @@ public final class CheckRunner {
                 && isSameResponse(result.check().response(), control)
                 && baseline.runs().stream()
                         .anyMatch(other -> other.withFailure(failure).isLike(run))
-                && !hasViolation(attempt, result)
-                && failsByState(result.check());
+                && !hasViolation(attempt, result);
     }
 
     private static boolean isSameResponse(Response response, Response other) {

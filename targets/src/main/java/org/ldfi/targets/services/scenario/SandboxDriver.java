@@ -446,20 +446,12 @@ public final class SandboxDriver {
     /** A check may accept a fallback if it is told faults. Returns null if {@code passCount} consecutive requests pass without that within a window, or else the failure. */
     public @Nullable Observation findLastingFallback(int passCount)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        Duration window = getReconnectionWindow();
-        if (environment.file.expectation().command() != null
-                && !(hasLostMemory && environment.getProfile().hasGlobalCheck(attempt.experiment()))) {
-            Observation run = pollRequests(RunMode.JUDGED, passCount, window, false, SandboxDriver::mayRecover);
-            if (run == null
-                    || !hasLostMemory
-                    || !environment.executor.checks.failsByOtherRuns(attempt, baseline, getLatestResult())) {
-                return run;
-            }
-            environment.gaps.addLimit(CheckRunner.GLOBAL_CHECK_LIMIT);
-        }
-        return passCount <= 1
+        boolean ignoresCheck = environment.file.expectation().command() == null
+                || (hasLostMemory && environment.getProfile().hasGlobalCheck(attempt.experiment()));
+        RunMode mode = ignoresCheck ? RunMode.CHECK_IGNORED : RunMode.JUDGED;
+        return ignoresCheck && passCount <= 1
                 ? null
-                : pollRequests(RunMode.CHECK_IGNORED, passCount, window, false, SandboxDriver::mayRecover);
+                : pollRequests(mode, passCount, getReconnectionWindow(), false, SandboxDriver::mayRecover);
     }
 
     private static boolean mayRecover(Observation failedRun) {
