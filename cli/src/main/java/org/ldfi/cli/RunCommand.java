@@ -93,9 +93,9 @@ final class RunCommand extends Subcommand {
                     outputOptions.openOutput(path -> newPlan.createLayout(path, cluster::createManifest), deadline)) {
                 CampaignPlan plan = output.adoptPlan(newPlan);
                 CampaignDefinition first = plan.definitions().get(0);
-                if (output.isComplete()
-                        && !Manifests.isPinnedByContent(
-                                cluster.createManifest(first).targetSpec())) {
+                boolean isPinnedByContent = Manifests.isPinnedByContent(
+                        cluster.createManifest(first).targetSpec());
+                if (output.isComplete() && !isPinnedByContent) {
                     throw new InputException(output.getPath() + ": the directory holds a finished campaign, and"
                             + " the target may have changed since; choose another --output");
                 }
@@ -104,6 +104,9 @@ final class RunCommand extends Subcommand {
                 CampaignDriver driver = new CampaignDriver(plan, output, host, deadline, getErr());
                 InterruptNotice notice = new InterruptNotice(
                         () -> describeResumption(output)
+                                + (isPinnedByContent
+                                        ? ""
+                                        : "\nIt resumes only if the target reports a version or build_id.")
                                 + driver.findCampaignId()
                                         .map(id -> "\n" + cluster.describeDetachedCampaign(id))
                                         .orElse(""),
