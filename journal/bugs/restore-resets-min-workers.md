@@ -6,7 +6,9 @@
 - **Fix:** Such a backup keeps its retirements, and the larger of two values applies: its own, and the configured one.
 - **Failed:** A second tester got a `min_workers` that the remaining workers could not meet, so each retirement was subtracted. A third then got a PASS with two of three workers dead, because another cluster's retirements counted too.
   That was worse, and is undone.
-- **Second fix:** The leader's first entry names the configured workers. A retirement lowers the configured value only if it is of one of them, and too few of them remain. Two clusters often share the default names,
-  so that applies only if the cluster directory had held a log before the restore. A new cluster, or workers with other names, keep the larger value.
+- **Failed again:** The leader's first entry named the configured workers, and only their retirements counted, if the cluster directory had held a log before. A fourth tester started a new cluster once, restored another
+  cluster's backup with the same default names, and got a PASS with one of three workers. That rule now applies only to [a backup that is known to be the cluster's own](restore-lowers-min-workers.md).
+- **No rule is right for the others.** A cluster whose disks are lost holds the same files whether an old backup is its own, or that of a cluster with the same worker names. The first needs the lower value, and the second must not get it.
+  The higher one only delays a verdict. `known-issues/cluster/restore-raises-min-workers` shows that.
 - **Test:** `MembershipTest.aRestoreOfAnAmbiguousBackupKeepsItsRetirementsAndTheLargerMinWorkers` and `onlyTheRetirementOfAConfiguredWorkerThatIsNeededLowersMinWorkersInAnAmbiguousRestore`.
-- **Cost:** After such a restore into a new cluster directory, or with workers of other names, a cluster may need `set-min-workers` before it issues a verdict; `status` says so.
+- **Cost:** After such a restore a cluster may need `set-min-workers` before it issues a verdict; `status` says so.

@@ -21,7 +21,6 @@ import org.ldfi.cluster.client.CoordinatorChannels;
 import org.ldfi.cluster.config.ClusterConfig;
 import org.ldfi.cluster.config.ClusterDirectory;
 import org.ldfi.cluster.config.CoordinatorAddress;
-import org.ldfi.cluster.config.MarkerFile;
 import org.ldfi.cluster.config.Voters;
 import org.ldfi.cluster.node.DataDirectoryRecord;
 import org.ldfi.cluster.proto.Epoch;
@@ -112,7 +111,7 @@ public final class Backups {
                                         .setRestoreId(epoch.getId())
                                         .setMayBeOwnBackup(isOwnBackup
                                                 || origin.getClusterId().isEmpty())
-                                        .setHadLogBeforeRestore(MarkerFile.LOG_CREATED.exists(directory))
+                                        .setIsOwnBackup(isOwnBackup)
                                         .build();
                     },
                     voters.set(),

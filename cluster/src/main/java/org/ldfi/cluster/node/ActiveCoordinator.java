@@ -51,7 +51,7 @@ record ActiveCoordinator(
                         new CoordinatorOptions.Restore(
                                 admission.epoch().getRestoreId(),
                                 admission.epoch().getMayBeOwnBackup(),
-                                admission.epoch().getHadLogBeforeRestore()
+                                admission.epoch().getIsOwnBackup()
                                         ? member.config().listWorkerNames()
                                         : List.of())));
         Replica replica = new Replica(member, identity, admission, log, coordinator, leadershipListener);

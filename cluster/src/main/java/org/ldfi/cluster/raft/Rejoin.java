@@ -241,7 +241,7 @@ public final class Rejoin {
                 .setStartTerm(term)
                 .setRestoreId(stored.getRestoreId())
                 .setMayBeOwnBackup(stored.getMayBeOwnBackup())
-                .setHadLogBeforeRestore(stored.getHadLogBeforeRestore())
+                .setIsOwnBackup(stored.getIsOwnBackup())
                 .build();
     }
 
