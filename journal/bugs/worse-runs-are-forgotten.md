@@ -12,3 +12,14 @@ An independent model tester of 0.7.0 found these gaps in [the first fix](worse-f
 - **Test:** `WorseRunsTest`. The tester's four scripts failed before the fix.
 - **Cost:** One rerun for each witness, on the nights on which the finding is otherwise covered or absent. `witnesses` in `pin-evidence.json` holds lists, and a single value is still read.
 - **What stays:** A finding that is worse only by a call has no witness. That is from reading, and has no test.
+
+## What the check of that fix found
+
+A second independent model tester showed two regressions and two further gaps. `WorseRunsTest` has a test for each.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| `accept` pinned a set that had been repaired. A regression. | Witnesses ran again only if the finding was otherwise covered, and users accept the nights on which it is not. | Every report runs each inherited witness, and drops those that pass. One without an answer stays, and is pinned. |
+| The accepted count of a witness covered that count of another pinned request. A regression. | Its run was added to those of the accepted night's sample. | It is stored under the optional key `witness_runs`, which excuses no pinned run. |
+| A night with a higher count kept no witness of its further set. | The sets were not compared after an excess. | They always are. |
+| Without an acceptance, the fix of one set resolved a worse finding. | Only pins kept witnesses. | The comparison with the baseline adds its witnesses to `other_scopes`. |

@@ -55,7 +55,8 @@ public final class PartBaselines {
         if (UnfinishedRun.hasUnreadResults(baselinePath)) {
             throw new InputException(baselinePath
                     + ": the last run of the baseline has not finished, and may have saved further findings; run '"
-                    + Formats.formatShortCommand("report", baselinePath) + "' first");
+                    + Formats.formatShortCommand("report", baselinePath)
+                    + "' first, with the directory 'state' of an embedded run in place");
         }
         divided.ifPresent(PartBaselines::checkPartsExist);
     }

@@ -168,7 +168,7 @@ public final class CampaignProfiles {
                                         .distinct()
                                         .toList())
                 : List.of();
-        return new Symptoms(example, runs, calls, faultedCalls, partialKeys, List.of());
+        return new Symptoms(example, runs, calls, faultedCalls, partialKeys, List.of(), List.of());
     }
 
     private List<String> listStoredKeys() {

@@ -2,6 +2,7 @@ package org.ldfi.report.compare;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,9 @@ public final class FindingJudge {
     private final boolean isEmulated;
     private final PinEvidence evidence;
     private final TargetRuns runs;
+    /** The experiments that have exceeded a pin in this campaign. */
+    private final Set<Experiment> recordedWitnesses = new HashSet<>();
+
     private @Nullable Map<String, Request> earlierRequests;
 
     /** @param source gives traces of the campaign's target, and {@code rerunner} its results */
@@ -107,6 +111,7 @@ public final class FindingJudge {
     }
 
     private Decision recordWitnesses(FindingRecord finding, Decision decision) {
+        recordedWitnesses.addAll(decision.witnesses());
         if (!finding.runsOnRealServices()) {
             runs.collectAnswers(decision.witnesses());
         }
@@ -194,9 +199,7 @@ public final class FindingJudge {
                 }
             }
         }
-        if (decision.kind() == Decision.Kind.EXCEEDS) {
-            return decision;
-        }
+        // The sets are compared even after an excess, so that each uncovered one becomes a witness.
         Decision.Kind limit = decision.kind();
         Predicate<FindingProfile> hasSymptoms =
                 known -> Objects.requireNonNull(decisions.get(known)).kind().compareTo(limit) <= 0;
@@ -264,6 +267,24 @@ public final class FindingJudge {
         if (pinned.isEmpty()) {
             evidence.witnesses().clear();
         }
+        List.copyOf(evidence.witnesses().keySet()).forEach(this::refreshWitnesses);
         evidence.write(profiles.getDirectory());
+    }
+
+    /** {@code ldfi accept} pins the witnesses, so each must have its result on this campaign's target, whatever the decision was. */
+    private void refreshWitnesses(String findingId) {
+        Coverage coverage = new Coverage(profiles.getResult(), profiles.getOptions());
+        List<Experiment> inherited = evidence.listWitnesses(findingId).stream()
+                .filter(witness -> !recordedWitnesses.contains(witness)
+                        && coverage.findExclusion(witness.faults()).isEmpty())
+                .toList();
+        runs.collectAnswers(inherited);
+        inherited.stream()
+                .filter(runs::hasAnswer)
+                .forEach(witness -> runs.listReasons(witness).stream()
+                        .findFirst()
+                        .ifPresentOrElse(
+                                reason -> evidence.putWitness(findingId, witness, reason),
+                                () -> evidence.removeWitness(findingId, witness)));
     }
 }

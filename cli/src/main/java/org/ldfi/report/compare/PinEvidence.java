@@ -110,7 +110,7 @@ public record PinEvidence(
                             .noneMatch(run -> SymptomText.matchesCounts(run.reason(), witness.reason()))) {
                 Symptoms.Run run = Symptoms.Run.of(
                         profiles.getCountingRuns().toStoredExperiment(witness.toExperiment()), witness.reason());
-                extended = extended.withContent(extended.symptoms().withRun(run), extended.sets());
+                extended = extended.withContent(extended.symptoms().withWitnessRun(run), extended.sets());
             }
         }
         return extended;

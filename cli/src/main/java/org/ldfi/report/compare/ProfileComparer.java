@@ -71,7 +71,9 @@ public final class ProfileComparer {
                     new FindingJudge.Reference(
                             own, renamed, false, own.isEmpty() ? faults -> true : isInBaselineScope));
             if (change.status() != Status.NEW && !own.isEmpty()) {
-                changesById.put(finding.id(), change.applyDecision("the baseline", decision, isListed));
+                changesById.put(
+                        finding.id(),
+                        change.applyDecision("the baseline", decision, isListed).withWitnesses(decision.witnesses()));
             } else if (change.status() == Status.NEW && decision.isCovered()) {
                 String earlierId = renamed.get(0).id();
                 renamed.forEach(earlier -> renamedIds.add(earlier.id()));

@@ -225,11 +225,14 @@ final class SymptomComparer {
 
     /**
      * Compares the runs of {@code exceeded} whose seed and request this campaign has sampled, and none of {@code covering} has. Those
-     * profiles excuse only the counts that they have.
+     * profiles excuse only the counts of their own samples.
      */
     Decision compareOverriddenRuns(FindingProfile exceeded, List<FindingProfile> covering) {
-        List<String> coveredReasons =
-                covering.stream().flatMap(known -> listReasons(known).stream()).toList();
+        List<String> coveredReasons = covering.stream()
+                .flatMap(known -> known.symptoms().listCountingRuns().stream()
+                        .filter(run -> !known.symptoms().witnessRuns().contains(run)))
+                .map(run -> restoreReason(run.reason()))
+                .toList();
         Decision decision = Decision.COVERED;
         for (Run run : exceeded.symptoms().listCountingRuns()) {
             List<Integer> indexes = profiles.getRequestKeys().findIndexes(run.getRequestKey());

@@ -1,5 +1,6 @@
 package org.ldfi.report.compare;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -22,6 +23,7 @@ import org.ldfi.report.store.OptionalKey;
  * @param calls null if {@code example} has no trace
  * @param partialRequestKeys the keys of the profile's requests that have a failing experiment without a stored run
  * @param untracedRuns in a pin, runs with other faults than {@code example}, whose failed calls are unknown
+ * @param witnessRuns in a pin, the runs of earlier samples that had made the finding worse
  */
 public record Symptoms(
         Run example,
@@ -29,7 +31,10 @@ public record Symptoms(
         @Nullable Calls calls,
         FaultedCalls faultedCalls,
         @OptionalKey List<String> partialRequestKeys,
-        @OptionalKey List<UntracedRun> untracedRuns) {
+        @OptionalKey List<UntracedRun> untracedRuns,
+
+        @OptionalKey @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        List<Run> witnessRuns) {
     private static final Pattern SUCCESS = Pattern.compile("(?i)ok|[123]\\d\\d");
     /** A failed call whose result, unlike a 404 or a cache miss, no request's data explains. */
     private static final Pattern SERVER_ERROR =
@@ -122,16 +127,18 @@ public record Symptoms(
     }
 
     Symptoms withUntracedRuns(List<UntracedRun> newRuns) {
-        return new Symptoms(example, runs, calls, faultedCalls, partialRequestKeys, newRuns);
+        return new Symptoms(example, runs, calls, faultedCalls, partialRequestKeys, newRuns, witnessRuns);
     }
 
-    Symptoms withRun(Run run) {
-        List<Run> newRuns = Stream.concat(runs.stream(), Stream.of(run)).toList();
-        return new Symptoms(example, newRuns, calls, faultedCalls, partialRequestKeys, untracedRuns);
+    Symptoms withWitnessRun(Run run) {
+        List<Run> newRuns = Stream.concat(witnessRuns.stream(), Stream.of(run)).toList();
+        return new Symptoms(example, runs, calls, faultedCalls, partialRequestKeys, untracedRuns, newRuns);
     }
 
     Stream<Run> streamRuns() {
-        return Stream.concat(Stream.of(example), runs.stream()).distinct();
+        return Stream.of(List.of(example), runs, witnessRuns)
+                .flatMap(List::stream)
+                .distinct();
     }
 
     /** Returns the runs whose reason has a count or a status. */

@@ -40,12 +40,13 @@ public record UnfinishedRun(
                 || !Files.exists(outputDirectory.resolve(CampaignDirectory.RESULT_FILE));
     }
 
-    /** Returns whether a run has begun after the stored result, and no command has read its log since. A run deletes the reports. */
+    /** Returns whether a run has begun after the stored result, and no command has read its log since. A cluster stays the location while its campaign runs. */
     public static boolean hasUnreadResults(Path outputDirectory) {
         return find(outputDirectory)
-                        .filter(run -> run.resultLocation != ResultLocation.RESULT_FILE)
-                        .isPresent()
-                && !Files.exists(outputDirectory.resolve(CampaignDirectory.HTML_FILE));
+                .filter(run -> run.resultLocation == ResultLocation.EMBEDDED_LOG
+                        || (run.resultLocation == ResultLocation.CLUSTER_LOG
+                                && !Files.exists(outputDirectory.resolve(CampaignDirectory.HTML_FILE))))
+                .isPresent();
     }
 
     public static UnfinishedRun of(ResultLocation resultLocation) {

@@ -126,6 +126,11 @@ class EarlierFindingsTest {
         Files.deleteIfExists(obstruction);
 
         runSmallerNight("tuesday", monday).invocation().assertRefused("report");
+        Path movedState =
+                Files.move(monday.path().resolve("state"), campaigns.root().resolve("state"));
+        execute("report", monday.path());
+        runSmallerNight("tuesday", monday).invocation().assertRefused("'state'");
+        Files.move(movedState, monday.path().resolve("state"));
         execute("report", monday.path()).assertExitCode(ExitCode.FINDINGS);
         runSmallerNight("tuesday", monday).invocation().assertExitCode(ExitCode.FINDINGS);
     }

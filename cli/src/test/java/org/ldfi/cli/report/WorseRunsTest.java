@@ -155,6 +155,56 @@ class WorseRunsTest {
     }
 
     @Test
+    void acceptPinsNoSetThatHasBeenRepaired() {
+        String items = "film gift book";
+        Run tuesday = runNight(MESH.formatted(2, 2, 1), acceptFirstNight(MESH.formatted(2, 1, 1)), items);
+        Run wednesday = runNight(MESH.formatted(2, 1, 2), tuesday, items);
+
+        nights.acceptFindings(wednesday.path());
+
+        assertNight(runNight(MESH.formatted(2, 1, 2), wednesday, items), ExitCode.OK);
+        assertNight(runNight(MESH.formatted(2, 2, 2), wednesday, items), ExitCode.FINDINGS, "1 worse");
+    }
+
+    @Test
+    void acceptedCountOfAnEarlierSampleCoversNoOtherRequest() {
+        String mesh = COUNT_MESH
+                .replace("[film, %1$s]", "[film, gift, book]")
+                .replace(
+                        "[%1$s]}}",
+                        "[%s]}}\n          - {name: fourth, increment: charges, when: {attribute: item, in: [%s]}}");
+        String worseMesh = mesh.formatted("gift", "none");
+        Run tuesday = runNight(worseMesh, acceptFirstNight(mesh.formatted("none", "none")), "film gift book");
+        Run wednesday = runNight(worseMesh, tuesday, "film");
+
+        nights.acceptFindings(wednesday.path());
+
+        assertNight(runNight(worseMesh, wednesday, "film gift book"), ExitCode.OK);
+        assertNight(runNight(mesh.formatted("gift", "book"), wednesday, "film gift book"), ExitCode.FINDINGS);
+    }
+
+    @Test
+    void higherCountHidesNoWorseSet() {
+        String countMesh = MESH.replace(
+                "bank: {endpoints: {pay: {steps: [",
+                "bank: {endpoints: {pay: {steps: [{name: fee, increment: charges, when: {counter: charges, at_least: 1}}, ");
+        Run monday = acceptFirstNight(MESH.formatted(2, 1, 1));
+        Run tuesday = runNight(countMesh.formatted(2, 2, 1), monday, "film gift");
+
+        assertNight(tuesday, ExitCode.FINDINGS, "charges is 3");
+        assertNight(runNight(MESH.formatted(2, 2, 1), tuesday, "film"), ExitCode.FINDINGS, "item=gift");
+    }
+
+    @Test
+    void worseSetWithoutAnAcceptanceStaysOpen() {
+        Run monday = nights.runMesh(MESH.formatted(2, 1, 1), createSample("film gift"));
+        Run tuesday = runNight(MESH.formatted(2, 2, 1), monday, "film gift");
+
+        assertNight(runNight(MESH.formatted(1, 2, 1), tuesday, "film"), ExitCode.FINDINGS, "STILL FAILING");
+        assertNight(runNight(MESH.formatted(1, 1, 1), tuesday, "film"), ExitCode.OK, "1 resolved");
+    }
+
+    @Test
     void interruptedNightPassesOnTheWorseSet() throws IOException {
         String worseMesh = MESH.formatted(2, 2, 1);
         Run tuesday = runNight(worseMesh, acceptFirstNight(MESH.formatted(2, 1, 1)), "film gift");
