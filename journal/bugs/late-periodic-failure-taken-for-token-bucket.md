@@ -10,13 +10,14 @@
 ## A short period, or a much later start
 
 Those still met the older rule, that failures are much more frequent once they have begun. The first guess was that a budget of one retry per minute gives the same sequence, so that no rule could
-tell them apart. That holds only behind as many replicas as the period. A budget that stays spent fails every request that goes to the crashed replica; if fewer fail, something renews it or the balancer has weights.
+tell them apart. That holds only if some requests avoid the crashed replica. If the baseline sends all of them there, a budget that stays spent fails all; if fewer fail, something renews it.
 
 - **Fix.** Such a survey is ambiguous too. If requests do not renew the retries, 65 s of idle time and another series follow.
 - **Tests.** `aFailureWithAPeriodOfThreeThatBeginsLateIsNoRetryBudget`, and `aPeriodicFailureThatBeginsMuchLaterIsNoRetryBudget` (four of four cases were false passes).
   `RetryBudgetSimulationTest.aRetryBudgetBehindAWeightedBalancerPasses` has the correct twins.
+- **A regression.** The first version expected one failure for each replica. A model tester showed a false finding for a budget of five minutes behind a weighted balancer.
 - **Cost.** One window for a budget that is being renewed. A defect, or a budget that only time renews, takes 65 s and another window.
 
 ## What remains
 
-A late failure whose period is at most the number of replicas has the record of a spent budget, and passes with a warning. So does a defect whose counter restarts with each outage. Neither case was run.
+If requests rotate among replicas, a late periodic failure has the record of a spent budget behind a weighted balancer, and passes with a warning. So does a defect whose counter restarts with each outage. Neither case was run.

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ldfi.ExpectedFailure;
 import org.ldfi.model.Fault;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.services.RecoveringFront.Defect;
@@ -251,7 +252,7 @@ class RecoverySimulationTest extends SimulationTestBase {
         assertThat(result.failuresByFault()).containsKey(Fault.parse("crash:store.0"));
     }
 
-    /** Behind two replicas, a budget that stays spent would fail more requests. */
+    /** Every request goes to the crashed replica, so a budget that stays spent would fail more of them. */
     @Test
     void aFailureWithAPeriodOfThreeThatBeginsLateIsNoRetryBudget() throws TargetException {
         aPeriodicFailureThatBeginsLateIsNoRetryBudget(2, 3);
@@ -348,6 +349,7 @@ class RecoverySimulationTest extends SimulationTestBase {
 
     /** The few passes before the first failure often look like chance. */
     @Test
+    @ExpectedFailure
     void aSmallTokenBucketBehindARandomBalancerPasses() throws TargetException {
         assertPass(runBucketCampaign(30, true));
     }

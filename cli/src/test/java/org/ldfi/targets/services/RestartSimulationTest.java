@@ -2,10 +2,12 @@ package org.ldfi.targets.services;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +66,27 @@ class RestartSimulationTest extends SimulationTestBase {
         } else {
             assertPass(result);
         }
+    }
+
+    /** The warm-up uses many sessions, each of which fails one request after the restart. */
+    @Test
+    void aPoolThatReplacesManyLostSessionsPasses() throws TargetException {
+        SystemSpec spec = createSpec(1, Duration.ofSeconds(5));
+
+        assertPass(runCampaign(spec, "warm_up_requests: 8", system -> new SimulatedFront(system, spec) {
+            private final Map<Integer, Integer> killCountsBySession = new HashMap<>();
+            private int requestCount;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                system.time.sleep(Duration.ofMillis(200));
+                Integer killCount = killCountsBySession.put(requestCount++ % 30, system.storeKillCount);
+                return system.sendCall("store.0", "/item", context) == OK
+                                && (killCount == null || killCount == system.storeKillCount)
+                        ? OK
+                        : RecoveringFront.UNAVAILABLE;
+            }
+        }));
     }
 
     /**

@@ -32,16 +32,18 @@ public final class RetryBudgets {
     /**
      * Classifies whether the failures of {@code survey} come more often once they have begun, as they do when a budget is spent. A periodic or
      * random failure is about as rare after its first occurrence as before it. {@code earlierPassCount} passes preceded the failure of another series.
-     * A budget that stays spent fails one of {@code replicaCount} requests.
+     * If the fault {@code meetsEveryRequest}, a budget that stays spent fails nearly all of them.
      */
-    public static Evidence classifySurvey(int earlierPassCount, List<Observation> survey, int replicaCount) {
+    public static Evidence classifySurvey(int earlierPassCount, List<Observation> survey, boolean meetsEveryRequest) {
         List<Observation> laterRuns = listLaterRuns(survey);
         if (laterRuns.stream().allMatch(run -> run.failure() == null)) {
             return Evidence.NO_BUDGET;
         }
         int passCount = Math.min(earlierPassCount, countLeadingPasses(survey));
         if (isMuchMoreFrequent(laterRuns, passCount)) {
-            return computePassesPerFailure(laterRuns) < replicaCount - 0.5 ? Evidence.SPENT_BUDGET : Evidence.AMBIGUOUS;
+            return !meetsEveryRequest || computePassesPerFailure(laterRuns) < 0.5
+                    ? Evidence.SPENT_BUDGET
+                    : Evidence.AMBIGUOUS;
         }
         // A small token bucket fails only a little more often, but it never again lasts as long as when it was full.
         return countLongestStreak(laterRuns) < passCount ? Evidence.AMBIGUOUS : Evidence.NO_BUDGET;
@@ -64,7 +66,7 @@ public final class RetryBudgets {
     public static boolean hasSpentBudget(List<Observation> survey, int maxPassCount) {
         int passCount = countLeadingPasses(survey);
         return passCount <= maxPassCount
-                && classifySurvey(passCount, survey, 1) != Evidence.NO_BUDGET
+                && classifySurvey(passCount, survey, true) != Evidence.NO_BUDGET
                 && survey.get(passCount).firedFaults().size() > 0
                 && hasOmittedRetry(survey.get(passCount), survey.subList(0, passCount));
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ldfi.model.Fault;
 import org.ldfi.model.FaultKind;
@@ -47,15 +48,12 @@ final class RetryBudgetCheck {
         List<Observation> survey = runner.sendSurvey();
         Observation lastRun = survey.get(survey.size() - 1);
         int passCount = Math.min(series.results().size() - 1, RetryBudgets.countLeadingPasses(survey));
-        int replicaCount = watch.getFaults().faults().stream()
-                .mapToInt(fault -> environment
-                        .file
-                        .getService(fault.getRealService())
-                        .instances()
-                        .size())
-                .max()
-                .orElseThrow();
-        RetryBudgets.Evidence evidence = RetryBudgets.classifySurvey(passCount, survey, replicaCount);
+        Set<String> downNames = series.getLastRun().findDownInstances();
+        boolean meetsEveryRequest = watch.baseline().runs().stream()
+                .allMatch(run -> run.streamCalls()
+                        .anyMatch(
+                                call -> downNames.contains(call.instance()) || downNames.contains(call.getService())));
+        RetryBudgets.Evidence evidence = RetryBudgets.classifySurvey(passCount, survey, meetsEveryRequest);
         boolean isBudget = evidence == RetryBudgets.Evidence.SPENT_BUDGET;
         // Requests renew some budgets, and time renews others.
         for (Duration idleTime : List.of(Duration.ZERO, driver.getRecoveryTimeout())) {
@@ -76,7 +74,7 @@ final class RetryBudgetCheck {
                 .orElse(null);
         if (!isBudget && retry != null && RetryBudgets.hasSpentBudget(sendRetriedRequests(retry), passCount)) {
             // The budget does not exclude a defect, which would also fail slow requests.
-            isBudget = attempt.cache().routing.isRandom(watch.baseline(), retry.getService()) || passesAtSlowRate();
+            isBudget = passesAtSlowRate();
         }
         return isBudget ? null : new QuiescenceResult.Failed(series.getLastRun(), hasRecurred, null);
     }
@@ -92,7 +90,7 @@ final class RetryBudgetCheck {
 
     /**
      * Sends requests to a new system in which the first attempt of {@code call} always gets an error. They spend a budget at the highest rate.
-     * At a lower one, its failures look like chance behind a random balancer, or like a period if time renews it.
+     * At a lower one, its failures look like a period if time renews it.
      */
     private List<Observation> sendRetriedRequests(Call call)
             throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {

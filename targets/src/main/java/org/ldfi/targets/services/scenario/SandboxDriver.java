@@ -503,6 +503,9 @@ public final class SandboxDriver {
         polledReasons.clear();
         polledResults.clear();
         int requiredPassCount = Math.max(minPassCount, baseline.predecessors().size());
+        // After a restart, a pool may replace each of its connections only when that has failed a request.
+        int minFailureCount = RepeatPolicy.MAJORITY_RUN_COUNT
+                + (hasLostMemory && minPassCount > 1 ? RepeatPolicy.DETECTION_PASS_COUNT : 0);
         // A check that counts what all runs have left needs the reset, so one further request gets both.
         boolean defersCheck =
                 omitsReset(attempt.omitReset()) && environment.getProfile().hasGlobalCheck(attempt.experiment());
@@ -529,7 +532,7 @@ public final class SandboxDriver {
                     || !isTolerated.test(run)) {
                 return run;
             }
-            if (++failureCount >= RepeatPolicy.MAJORITY_RUN_COUNT && elapsed.compareTo(timeout) >= 0) {
+            if (++failureCount >= minFailureCount && elapsed.compareTo(timeout) >= 0) {
                 return timeout.compareTo(MIN_LASTING_TIMEOUT_TIME) >= 0 ? run.withoutDelays() : run;
             }
             // Only some requests may go on failing, such as those on one connection of a pool.
