@@ -35,8 +35,8 @@ final class KubernetesCluster {
     private final Map<String, String> servicesByHost = new HashMap<>();
     private final Map<String, List<ConfigNode>> serviceResourcesByName;
     private final Map<String, List<ConfigNode>> namespacesByName;
-    /** The hosts of ServiceEntries and VirtualServices that are outside the cluster. Istio completes no host that has a dot. */
-    private final Set<String> externalHosts;
+    /** The hosts of ServiceEntries and VirtualServices. */
+    private final Set<String> routedHosts;
 
     KubernetesCluster(List<ConfigNode> resources, Set<String> serviceNames, Collection<String> omissions) {
         this.serviceNames = serviceNames;
@@ -47,11 +47,10 @@ final class KubernetesCluster {
                         .computeIfAbsent(service, key -> new ArrayList<>())
                         .add(workload)));
         namespacesByName = groupByName(resources, "Namespace");
-        externalHosts = resources.stream()
+        routedHosts = resources.stream()
                 .filter(resource -> resource.hasKind("ServiceEntry") || resource.hasKind("VirtualService"))
                 .flatMap(resource -> resource.listTexts("spec", "hosts").stream())
                 .map(host -> host.toLowerCase(Locale.ROOT))
-                .filter(host -> host.contains(".") && !host.contains(".svc"))
                 .collect(Collectors.toSet());
         serviceResourcesByName = groupByName(resources, "Service");
         serviceResourcesByName.forEach(
@@ -148,7 +147,8 @@ final class KubernetesCluster {
         List<ConfigNode> resources = resourcesByService.getOrDefault(service, List.of());
         if (resources.isEmpty()) {
             // No Service has the name of a callee that only peer.service names.
-            return listNamedServices(hosts);
+            return listNamedServices(
+                    hosts.stream().filter(host -> !isExternal(host)).collect(Collectors.toSet()));
         }
         // The host of one pod has the name of its Service in the second label.
         return Stream.<Predicate<String>>of(
@@ -163,10 +163,17 @@ final class KubernetesCluster {
                 .orElse(resources);
     }
 
+    /** Istio completes no host that has a dot, so one that a rule names is external, unless a manifest has it as a Service. */
+    private boolean isExternal(String host) {
+        return routedHosts.contains(host)
+                && host.matches("[^.]+\\.[^.]+")
+                && ServiceHost.parse(host).filter(this::isDeclared).isEmpty()
+                && routedHosts.stream().noneMatch(other -> other.startsWith(host + ".svc"));
+    }
+
     /** The traces may be from a copy of the manifests in a namespace that they do not declare. */
     private List<ConfigNode> listNamedServices(Set<String> hosts) {
         return hosts.stream()
-                .filter(host -> !externalHosts.contains(host))
                 .flatMap(host -> ServiceHost.parse(host).stream())
                 .flatMap(host -> serviceResourcesByName.getOrDefault(host.name(), List.of()).stream()
                         .filter(resource ->

@@ -189,7 +189,8 @@ class RequestedHostTest {
                         "k8s.yaml",
                         BANK,
                         SERVICE.formatted("bank, namespace: prod", "type: ClusterIP"),
-                        "{kind: Service, metadata: {name: primary, namespace: prod}, spec: {selector: {app: bank, role: primary}}}")
+                        "{kind: Service, metadata: {name: primary, namespace: prod}, spec: {selector: {app: bank, role: primary}}}",
+                        ROUTE.formatted(host))
                 .assertMesh("replicas: 1  # assumed from; !replicas: 3");
     }
 
@@ -213,7 +214,8 @@ class RequestedHostTest {
                 .addConfig(
                         "k8s.yaml",
                         SERVICE.formatted("api, namespace: prod", "ports: [{name: https, port: 80}]"),
-                        ROUTE.formatted(host.replaceFirst("\\.(?:prod|staging)$", "$0.svc.cluster.local")))
+                        ROUTE.formatted(host),
+                        ROUTE.formatted("api.staging.svc.cluster.local"))
                 .assertMesh(expectedParts);
     }
 
