@@ -9,5 +9,6 @@
 - **The first fix broke two retries,** as an independent model tester showed. It counted a delayed attempt that had shared a replica, and it held a service still through failed branches that had called it indirectly. The rotation now takes the
   numbers that the attempts had, and skips only the replica that has failed. A bulkhead no longer hides an attempt, since a rejection ends the predictions anyway.
 - **Open:** An attempt after the test of an attribute or a breaker does not count (`parallelAttemptsAfterATestGoToSuccessiveReplicas`, an expected failure). A sibling's replica would depend on a result that it has not seen, so such tests would lose their predictions.
+- **Open:** After a failed direct attempt, retries in branches that first call another service stay on one replica (`indirectRetriesAfterADirectFailureGoToSuccessiveReplicas`, an expected failure). No fix was tried.
 - **Cost:** Findings and `replay` sets can name other replicas than before. A stage whose branches must all succeed now meets every replica, so retrying it whole no longer avoids a crashed one.
 - **Test:** In `CallContextTest`, `eachAttemptGoesToTheNextReplica` and `crashBeforeABranchKeepsThePredictions`. `RandomProgramsTest` passed with 100 seeds.

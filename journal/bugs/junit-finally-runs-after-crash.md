@@ -8,6 +8,7 @@
 - **The first fix broke correct tests** in four ways, which an independent model tester found. Recording a value at `set` ran its initializer, and missed the variables of libraries and the stacks in them; a snapshot of the thread's
   map replaced that. Releasing any `Lock` ran a remote lock's code after the crash, so only the JDK's are released. JaCoCo's probes counted as effects. A second round found a library's wrapper of a JDK lock held, and a context map
   unrestored. A collection other than a stack may be a test's store, so it is restored only if a block was skipped. A `Semaphore` may stand for a remote pool, so it stays taken, and the messages for differing and blocked runs name the block.
+  A third round found that the restore erased a callee's writes to a thread-local ledger, which hid a double charge, and that subclasses of a read lock stayed held. Both are fixed.
 - **Rejected:** A thread for each handler, parked at its crash, would hold its monitors against the next handler. Failing the test at each such block would refuse every harmless one. Skipping the blocks of libraries would corrupt their
   static state for later runs.
 - **Cost and limits:** A counter that replicas share, and that `finally` decrements, now stays raised, so it belongs in `addStatefulService`. A library's block can still call a listener of the project (`MidRunCrashesTest.blockOfALibraryCallsNoListenerAfterACrash`, an expected failure). A `StampedLock` or a logging context stays set if its block does more.

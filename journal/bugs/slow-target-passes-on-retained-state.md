@@ -10,7 +10,7 @@
 The first answer cannot tell a slow experiment from a slow start. One of over 30 s is taken for a slow experiment, once.
 
 **The first fix had two regressions,** which an independent model tester found. The start of the new process counted against the experiment's timeout, which gave a false finding; the timeout now grows by the quickest first
-answer (`StartAllowanceTest`). And a target that starts in 31 s was restarted for ten such starts, 447 s against 101 s. A first experiment that is still in the pipe after 10 s now shows a slow start.
+answer (`StartAllowanceTest`). That hid a real timeout, so only a repeat gets so much, and a new experiment gets the measured start. And a target that starts in 31 s was restarted for ten such starts, 447 s against 101 s. A first experiment that is still in the pipe after 10 s now shows a slow start.
 
 **Cost.** One start of a process for each slow experiment, and one doubled round for each ten. The checkout example with plain evidence, two faults and 73 experiments on 20 workers, one run each, side by side on two cores:
 

@@ -2,6 +2,7 @@ package org.ldfi.simulation;
 
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,8 @@ public final class CrashHooks {
 
     private static boolean isJdkLock(@Nullable Object object) {
         return object instanceof ReentrantLock
+                || object instanceof ReentrantReadWriteLock.ReadLock
+                || object instanceof ReentrantReadWriteLock.WriteLock
                 || (object instanceof Lock && object.getClass().getClassLoader() == null);
     }
 

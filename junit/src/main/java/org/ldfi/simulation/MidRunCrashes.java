@@ -83,6 +83,19 @@ final class MidRunCrashes {
             HeldResource held = heldResources.pop();
             if (holder.hasCrashed()) {
                 held.release().run();
+            } else if (held.resource() instanceof ThreadLocalSnapshot snapshot) {
+                keepChanges(holder, snapshot);
+            }
+        }
+    }
+
+    /** The crash of a caller must not undo what {@code callee} has written, as to a store that the test keeps for each thread. */
+    private void keepChanges(CallContext callee, ThreadLocalSnapshot snapshot) {
+        var variables = snapshot.listChangedVariables();
+        for (HeldResource held : heldResources) {
+            if (held.resource() instanceof ThreadLocalSnapshot outer
+                    && !held.holder().getInstance().equals(callee.getInstance())) {
+                outer.keepVariables(variables);
             }
         }
     }

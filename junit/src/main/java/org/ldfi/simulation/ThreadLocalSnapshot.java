@@ -7,10 +7,12 @@ import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.Stack;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,8 @@ final class ThreadLocalSnapshot {
     private final IdentityHashMap<ThreadLocal<@Nullable Object>, @Nullable Object> valuesByVariable = readValues();
     private final IdentityHashMap<Object, List<?>> elementsByCollection = new IdentityHashMap<>();
 
+    private final Set<ThreadLocal<?>> keptVariables = new HashSet<>();
+
     ThreadLocalSnapshot() {
         for (Object value : valuesByVariable.values()) {
             if ((value instanceof Collection || value instanceof Map)
@@ -33,11 +37,29 @@ final class ThreadLocalSnapshot {
         }
     }
 
+    /** Returns the variables whose values or elements have changed since this snapshot. */
+    @SuppressWarnings("ReferenceEquality")
+    List<ThreadLocal<@Nullable Object>> listChangedVariables() {
+        return readValues().entrySet().stream()
+                .filter(entry -> entry.getValue() != valuesByVariable.get(entry.getKey())
+                        || (elementsByCollection.get(entry.getValue()) != null
+                                && !listElements(Objects.requireNonNull(entry.getValue()))
+                                        .equals(elementsByCollection.get(entry.getValue()))))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Makes {@link #restoreValues} leave {@code variables} as they are. */
+    void keepVariables(List<ThreadLocal<@Nullable Object>> variables) {
+        keptVariables.addAll(variables);
+        variables.forEach(variable -> elementsByCollection.remove(valuesByVariable.remove(variable)));
+    }
+
     /** A collection other than a stack may be a store that the test shares, so it is restored only with {@code hasSkippedBlock}. */
     @SuppressWarnings("unchecked")
     void restoreValues(boolean hasSkippedBlock) {
         readValues().keySet().stream()
-                .filter(variable -> !valuesByVariable.containsKey(variable))
+                .filter(variable -> !valuesByVariable.containsKey(variable) && !keptVariables.contains(variable))
                 .forEach(ThreadLocal::remove);
         valuesByVariable.forEach(ThreadLocal::set);
         elementsByCollection.forEach((collection, elements) -> {

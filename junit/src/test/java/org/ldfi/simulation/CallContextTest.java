@@ -196,6 +196,13 @@ class CallContextTest {
         };
     }
 
+    /** The handler cannot tell these stages from unrelated ones, after which a direct retry must stay where it is. */
+    @Test
+    @ExpectedFailure
+    void indirectRetriesAfterADirectFailureGoToSuccessiveReplicas() {
+        eachAttemptGoesToTheNextReplica("call indirect indirect", "0 1 2");
+    }
+
     /** The later branch cannot be predicted from a test that only the earlier one has seen. */
     @Test
     @ExpectedFailure

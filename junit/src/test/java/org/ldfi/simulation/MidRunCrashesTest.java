@@ -292,6 +292,38 @@ class MidRunCrashesTest {
     }
 
     @Test
+    void crashKeepsWhatACalleeHasWrittenToAThreadLocal() {
+        ThreadLocal<List<String>> ledger = ThreadLocal.withInitial(ArrayList::new);
+        new SimulationTarget(simulation -> {
+                    ledger.remove();
+                    simulation
+                            .addService(
+                                    "bank",
+                                    1,
+                                    context -> String.valueOf(ledger.get().add("charge")))
+                            .addService("shop", 1, context -> context.call("bank", 10) + context.call("bank", 10))
+                            .setClient(context -> callShop(context, ""));
+                })
+                .replayExperiment(
+                        new Experiment(1, Request.EMPTY, FaultSet.parse(List.of("crash-before:shop@1#call-bank-2"))));
+
+        assertThat(ledger.get()).containsExactly("charge");
+    }
+
+    @Test
+    void crashReleasesASubclassOfAReadLock() {
+        ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
+        Lock readLock = new ReentrantReadWriteLock.ReadLock(lock) {};
+
+        listEventsUnderCrash((context, events) -> {
+            readLock.lock();
+            context.incrementCounter("orders");
+        });
+
+        assertThat(lock.getReadLockCount()).isZero();
+    }
+
+    @Test
     void crashLeavesALockOfTheProjectHeld() {
         Lock remoteLock = mock(Lock.class);
 

@@ -95,7 +95,7 @@ public final class ExternalTarget implements Target {
     public Evidence run(Experiment experiment) throws TargetException {
         long startMs = retainedState.getTimeMs();
         if (lastId > 0 && retainedState.needsNewProcess()) {
-            replaceProcess();
+            replaceProcess(false);
         }
         Evidence evidence = runOnce(experiment);
         long endMs = retainedState.getTimeMs();
@@ -109,7 +109,7 @@ public final class ExternalTarget implements Target {
             return evidence;
         }
         try {
-            replaceProcess();
+            replaceProcess(true);
             lastId = 0;
             return RetainedStateCheck.compareRuns(experiment, evidence, runOnce(experiment));
         } finally {
@@ -118,9 +118,9 @@ public final class ExternalTarget implements Target {
     }
 
     /** The next experiment would have met its timeout in the used process, so the start must not count against it. */
-    private void replaceProcess() {
+    private void replaceProcess(boolean isRepeat) {
         stopProcess();
-        startAllowanceMs = retainedState.getStartAllowanceMs();
+        startAllowanceMs = retainedState.getStartAllowanceMs(isRepeat);
     }
 
     private Evidence runOnce(Experiment experiment) throws TargetException {

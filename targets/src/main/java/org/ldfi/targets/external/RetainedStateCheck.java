@@ -45,6 +45,7 @@ final class RetainedStateCheck {
     private long isolationEndMs = Long.MIN_VALUE;
     private long quickestFirstAnswerMs = Long.MAX_VALUE;
     private boolean hasSlowStart;
+    private boolean hasRepeat;
     private boolean isInCampaign;
 
     RetainedStateCheck(LongSupplier clockMs) {
@@ -81,9 +82,12 @@ final class RetainedStateCheck {
         hasSlowStart = true;
     }
 
-    /** Returns the time that an experiment gets beyond its timeout, if this check has made it start a process. */
-    synchronized long getStartAllowanceMs() {
-        return quickestFirstAnswerMs == Long.MAX_VALUE ? 0 : quickestFirstAnswerMs;
+    /** Returns the time that the first experiment of a process gets beyond its timeout. A repeat has met that timeout already, so it gets an upper bound. */
+    synchronized long getStartAllowanceMs(boolean isRepeat) {
+        if (isRepeat) {
+            return quickestFirstAnswerMs == Long.MAX_VALUE ? 0 : quickestFirstAnswerMs;
+        }
+        return hasRepeat ? processStartMs : READ_TIMEOUT_MS;
     }
 
     /** Returns whether a new process must repeat the pass of {@code faults}, which took {@code elapsedMs} in a used one. */
@@ -98,6 +102,7 @@ final class RetainedStateCheck {
 
     /** Records that an experiment took {@code elapsedMs} in a used process, and {@code repeatMs} with the start of a new one. */
     synchronized void recordRepeat(long elapsedMs, long repeatMs) {
+        hasRepeat = true;
         processStartMs = Math.max(0, repeatMs - elapsedMs);
         if (isSlow(Math.min(elapsedMs, repeatMs))) {
             isolationEndMs = getTimeMs() + ISOLATION_FACTOR * Math.min(elapsedMs, repeatMs);

@@ -115,6 +115,14 @@ class RetainedStateCheckTest {
         assertThat(check.needsNewProcess()).isFalse();
     }
 
+    @Test
+    void onlyTheMeasuredStartExtendsTheTimeoutOfANewExperiment() {
+        check.recordFirstAnswer(6100);
+        check.recordRepeat(6000, 6100);
+
+        assertThat(check.getStartAllowanceMs(false)).isEqualTo(100);
+    }
+
     private boolean claimRepeat(long elapsedMs, String... faultIds) {
         return check.claimRepeat(FaultSet.parse(List.of(faultIds)), elapsedMs);
     }
