@@ -53,6 +53,34 @@ class RetryBudgetSimulationTest extends SimulationTestBase {
         aRetryBudgetBehindAWeightedBalancerPasses(3, 1, 1);
     }
 
+    /** After a failed connection, two requests skip the preferred replica. The budget has three retries in five minutes. */
+    @Test
+    @ExpectedFailure
+    void aSlowRetryBudgetBesideAPreferredReplicaPasses() throws TargetException {
+        SystemSpec spec = createSpec(2, Duration.ofSeconds(2));
+
+        assertPass(runCampaign(spec, "", system -> new SimulatedFront(system, spec) {
+            private int skipCount;
+            private int retryCount;
+
+            @Override
+            int handleOrder(String orderId, String context) {
+                int index = skipCount-- > 0 ? 1 : 0;
+                int status = system.sendCall("store." + index, "/item", context);
+                if (status == OK || status >= ERROR) {
+                    return OK;
+                }
+                skipCount = index == 0 ? 2 : 0;
+                if (retryCount == 3) {
+                    return ERROR;
+                }
+                retryCount++;
+                scheduleTask(Duration.ofMinutes(5), () -> retryCount--);
+                return system.sendCall("store." + (1 - index), "/item", context);
+            }
+        }));
+    }
+
     /** Requests that avoid the marked-down replica need no retry, and the defect fails every fifth of them. */
     @ParameterizedTest
     @ValueSource(ints = {1000, 60000})

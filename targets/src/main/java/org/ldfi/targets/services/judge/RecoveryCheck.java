@@ -27,14 +27,12 @@ import org.ldfi.targets.services.process.Deployment.Instance;
 import org.ldfi.targets.services.process.ExclusiveLeaseRequiredException;
 import org.ldfi.targets.services.process.SandboxPool.Lease;
 import org.ldfi.targets.services.profile.ProfileFact;
-import org.ldfi.targets.services.run.CheckRunner;
 import org.ldfi.targets.services.run.CheckRunner.Check;
 import org.ldfi.targets.services.run.ExperimentAttempt;
 import org.ldfi.targets.services.run.RunMode;
 import org.ldfi.targets.services.run.RunResult;
 import org.ldfi.targets.services.run.ServiceEnvironment;
 import org.ldfi.targets.services.scenario.SandboxDriver;
-import org.ldfi.targets.services.scenario.Scenario;
 import org.ldfi.targets.services.scenario.ScenarioExecutor;
 
 /**
@@ -351,34 +349,8 @@ final class RecoveryCheck {
         }
         if (laterRun == null && hasCheck) {
             laterRun = driver.findLastingFallback(runner.countPassesAfterRestart());
-            laterRun = laterRun != null && failsByOtherRuns(result) ? null : laterRun;
         }
         return laterRun == null ? null : new FailedRun(result.run().withLaterFailure(laterRun));
-    }
-
-    /**
-     * Returns whether only the records that the restart has erased fail the latest request. For an unused run id and the response of
-     * {@code faultedResult}, its check then fails now and passes on a new system. A check that reads only its own run cannot tell those apart.
-     */
-    private boolean failsByOtherRuns(RunResult faultedResult)
-            throws ExclusiveLeaseRequiredException, TargetException, IOException, InterruptedException {
-        CheckRunner checks = environment.executor.checks;
-        Check check = driver.getLatestResult().check();
-        if (!checks.mayFailByOtherRuns(attempt, watch.baseline(), driver.getLatestResult())
-                || !checks.failsForUnusedId(check, faultedResult.check().response())
-                || driver.findUnrecoveredRequest(RunMode.CHECK_IGNORED, runner.countPassesAfterRestart()) != null) {
-            return false;
-        }
-        Scenario control = watch.createIsolatedRun(RunMode.JUDGED).removeAllFaults();
-        if (new ScenarioExecutor(attempt, watch.baseline(), lease)
-                                .executeScenario(control)
-                                .findFailure()
-                        != null
-                || checks.failsForUnusedId(check, faultedResult.check().response())) {
-            return false;
-        }
-        environment.gaps.addLimit(CheckRunner.GLOBAL_CHECK_LIMIT);
-        return true;
     }
 
     /** Leaves the system idle after the requests that test its recovery. Returns {@code cause} with an exit or their violation, or null. */

@@ -25,11 +25,8 @@ import org.ldfi.model.ScopeLimit;
 import org.ldfi.model.TargetException;
 import org.ldfi.targets.coverage.GapKind;
 import org.ldfi.targets.services.checker.RepeatPolicy;
-import org.ldfi.targets.services.history.Baseline;
 import org.ldfi.targets.services.history.Failure;
-import org.ldfi.targets.services.history.FailureKind;
 import org.ldfi.targets.services.history.MessageMasks;
-import org.ldfi.targets.services.history.Observation;
 import org.ldfi.targets.services.process.ActiveClock;
 import org.ldfi.targets.services.process.Sandbox;
 import org.ldfi.targets.services.profile.OutdatedRunException;
@@ -242,23 +239,6 @@ public final class CheckRunner {
                 && outcomeCheck.checkBody(response) == null
                 && (check.experiment().equals(attempt.experiment()) || runCheck(faultedCheck) != null)
                 && !(failure.isFinal() && failsForUnusedId(faultedCheck, response));
-    }
-
-    /**
-     * Returns whether the state of other runs may have failed {@code result}, which had no faults. It shows no fallback, since its calls and
-     * its response are those of {@code baseline}. Its check passes under the faults of {@code attempt}.
-     */
-    public boolean mayFailByOtherRuns(ExperimentAttempt attempt, Baseline baseline, RunResult result)
-            throws IOException, InterruptedException {
-        Observation run = result.run();
-        Failure failure = Objects.requireNonNull(run.failure());
-        Response control = faultFreeResponses.get(attempt.experiment().withoutFaults());
-        return failure.kind() == FailureKind.CHECK
-                && control != null
-                && isSameResponse(result.check().response(), control)
-                && baseline.runs().stream()
-                        .anyMatch(other -> other.withFailure(failure).isLike(run))
-                && !hasViolation(attempt, result);
     }
 
     private static boolean isSameResponse(Response response, Response other) {
