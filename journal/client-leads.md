@@ -20,7 +20,7 @@ An independent model tester of 0.6.0 left these leads, and the project's records
 | TestNG's soft assertions are lost | [Fixed](bugs/junit-soft-assertion-lost-on-exception.md). |
 | A mutable enum from `valueOf` counts as stateless | Fixed: its lookups and its methods are checked as a static field is (`EnumStateTest`). A direct access to a field of a constant that a library has looked up is not seen. |
 | `StructuredTaskScope` is not refused | Confirmed on JDK 25, where a class of `jdk.internal` starts the thread. It is refused now. The build's JDK 17 lacks that API, so there is no test. |
-| `exceptionally` runs after a crash | Fixed for a stage that the handler adds after the one that crashed (`MidRunCrashesTest.fallbackOfAFutureDoesNotRunAfterACrash`). `finally` blocks are [skipped too](bugs/junit-finally-runs-after-crash.md). |
+| `exceptionally` runs after a crash | Fixed for a stage that the handler adds after the one that crashed (`MidRunCrashesTest.fallbackOfAFutureDoesNotRunAfterACrash`). Skipping `finally` blocks too [was built and undone](bugs/junit-finally-runs-after-crash.md). |
 | JDK 21 and later | The module's tests pass on JDK 25. So do 36 model-written cases with Guava, Truth, Failsafe, Caffeine and Mockito 5.20, with its agent first and in a parallel suite. On JDK 21.0.10, its tests passed without those of the jar and the random programs, which were not run. |
 
 ## A rare breach of a promise can pass

@@ -74,5 +74,5 @@ One of its campaigns once ran out of `--max-duration=4m` under load, and the lim
 | A busy loop each | 169 s |
 | Up to seven other campaigns | 197 s |
 
-The system was not made faster. The slowest campaign sends about 145 requests, each of which waits for the test's `settle_ms` of 300 and starts a Python check. Its repeats already end after 30 s,
+At a load average of over 200 on 30 cores, three of its campaigns ran out of that limit. The system was not made faster. The slowest campaign sends about 145 requests, each of which waits for the test's `settle_ms` of 300 and starts a Python check. Its repeats already end after 30 s,
 so load lengthens only the rest. Fewer requests would mean fewer repeats.

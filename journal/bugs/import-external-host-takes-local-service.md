@@ -8,3 +8,4 @@
 
 **A regression,** found by another model tester: a route that listed `primary.prod` made that Service external, and a crash passed. The test had hidden it, since its routes had been given full hosts.
 A host is now external only if its callee has no Service, and no Service or full host has its namespace.
+A further tester showed the same for a Service without a namespace, which now counts as being in any (`aServiceWithoutANamespaceIsNotExternal`).

@@ -163,11 +163,13 @@ final class KubernetesCluster {
                 .orElse(resources);
     }
 
-    /** Istio completes no host that has a dot, so one that a rule names is external, unless a manifest has it as a Service. */
+    /** Istio completes no host that has a dot, so one that a rule names is external, unless a Service may have it. */
     private boolean isExternal(String host) {
         return routedHosts.contains(host)
                 && host.matches("[^.]+\\.[^.]+")
-                && ServiceHost.parse(host).filter(this::isDeclared).isEmpty()
+                && ServiceHost.parse(host).stream()
+                        .noneMatch(parsed -> serviceResourcesByName.getOrDefault(parsed.name(), List.of()).stream()
+                                .anyMatch(resource -> parsed.mayBeInNamespace(Workload.getNamespace(resource))))
                 && routedHosts.stream().noneMatch(other -> other.startsWith(host + ".svc"));
     }
 

@@ -6,6 +6,7 @@ import static org.ldfi.importer.TestSpan.createHandler;
 import static org.ldfi.importer.TestSpan.createRequest;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -217,6 +218,22 @@ class RequestedHostTest {
                         ROUTE.formatted(host),
                         ROUTE.formatted("api.staging.svc.cluster.local"))
                 .assertMesh(expectedParts);
+    }
+
+    @Test
+    void aServiceWithoutANamespaceIsNotExternal() {
+        TestSpan call = createClient(
+                2,
+                12,
+                "http.request.method=POST http.response.status_code=200 peer.service=payments url.full=http://api.prod");
+
+        new ImportSources(directory)
+                .addTraces(createRequest(200, call))
+                .addConfig(
+                        "k8s.yaml",
+                        SERVICE.formatted("api", "ports: [{name: tcp, port: 80}]"),
+                        ROUTE.formatted("api.prod"))
+                .assertMesh("!attempts: 5");
     }
 
     private ImportSources createSources(String host, String peer) {

@@ -36,8 +36,6 @@ public final class CallContext {
 
     /** Whether {@link #startBranch} has returned a future for which the handler has not waited yet. */
     boolean hasPendingBranch;
-    /** Whether a crash has skipped a {@code finally} or {@code catch} block of this invocation. */
-    boolean hasSkippedBlock;
 
     private final SpanNode span;
     private final SimulationRun run;

@@ -91,7 +91,7 @@ final class ClassRewriter {
 
     /** Selects the hooks of a class. */
     enum Scope {
-        /** Clocks, static fields, assertions and crashes. */
+        /** Clocks, static fields and assertions. */
         PROJECT,
         /** Clocks, and the assertions of a class that names one. */
         LIBRARY,
@@ -133,7 +133,6 @@ final class ClassRewriter {
     }
 
     private boolean rewriteMethod() {
-        hasChanged = scope == Scope.PROJECT && CrashRewriter.rewriteMethod(method);
         for (AbstractInsnNode instruction : method.instructions.toArray()) {
             if (instruction.getOpcode() == Opcodes.ATHROW && hasAssertions) {
                 insertBefore(
@@ -333,7 +332,7 @@ final class ClassRewriter {
     private void rewriteReturn(MethodInsnNode call) {
         String name = call.owner + "." + call.name;
         if (STAGE_METHOD.matcher(name + call.desc).matches()) {
-            insertAfter(call, callHook(CrashHooks.class, "checkCrash", "()V"));
+            insertAfter(call, callHook(StateHooks.class, "checkCrash", "()V"));
         } else if (ENUM_LOOKUP_METHOD.matcher(name).matches()
                 // The method values of an enum clones its array.
                 || (method.name.equals("values") && name.equals("[L" + className + ";.clone"))) {
@@ -408,7 +407,7 @@ final class ClassRewriter {
         return type.getSort() >= Type.ARRAY;
     }
 
-    static MethodInsnNode callHook(Class<?> owner, String name, String descriptor) {
+    private static MethodInsnNode callHook(Class<?> owner, String name, String descriptor) {
         return new MethodInsnNode(Opcodes.INVOKESTATIC, Type.getInternalName(owner), name, descriptor, false);
     }
 
@@ -422,7 +421,7 @@ final class ClassRewriter {
         hasChanged = true;
     }
 
-    static InsnList createList(AbstractInsnNode... code) {
+    private static InsnList createList(AbstractInsnNode... code) {
         InsnList list = new InsnList();
         List.of(code).forEach(list::add);
         return list;

@@ -87,11 +87,6 @@ final class Instrumenter implements ClassFileTransformer {
         return IS_SIMULATED_BY_CLASS.get(type);
     }
 
-    static boolean isProjectClass(Class<?> type) {
-        return findScope(type.getClassLoader(), type.getName().replace('.', '/'), type.getProtectionDomain())
-                == Scope.PROJECT;
-    }
-
     @Override
     public byte @Nullable [] transform(
             @Nullable ClassLoader loader,

@@ -2,7 +2,6 @@ package org.ldfi.simulation;
 
 import java.lang.instrument.Instrumentation;
 import java.lang.invoke.MethodHandles;
-import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,10 +11,8 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
-import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -71,9 +68,6 @@ final class JdkRewriter {
                     Set.of(STREAM_CLASS, PARK_CLASS, "java/util/concurrent/TimeUnit"))
             .flatMap(Set::stream)
             .collect(Collectors.toUnmodifiableSet());
-
-    /** A lookup in the module {@code java.base}, set by {@link #defineBridge}. Opening {@code java.lang} instead would affect other tests. */
-    static volatile MethodHandles.@Nullable Lookup baseLookup;
 
     private JdkRewriter() {}
 
@@ -132,17 +126,8 @@ final class JdkRewriter {
             int access = Opcodes.ACC_PUBLIC | Opcodes.ACC_STATIC;
             writer.visitField(access, hook.name(), Type.getDescriptor(hook.type), null, null);
         }
-        String descriptor = Type.getMethodDescriptor(Type.getType(MethodHandles.Lookup.class));
-        MethodVisitor method = writer.visitMethod(Opcodes.ACC_STATIC, "getLookup", descriptor, null, null);
-        method.visitMethodInsn(
-                Opcodes.INVOKESTATIC, Type.getInternalName(MethodHandles.class), "lookup", descriptor, false);
-        method.visitInsn(Opcodes.ARETURN);
-        method.visitMaxs(1, 0);
         Class<?> bridge =
                 MethodHandles.privateLookupIn(neighbor, MethodHandles.lookup()).defineClass(writer.toByteArray());
-        Method getLookup = bridge.getDeclaredMethod("getLookup");
-        getLookup.setAccessible(true);
-        baseLookup = (MethodHandles.Lookup) getLookup.invoke(null);
         for (Hook hook : Hook.values()) {
             bridge.getField(hook.name()).set(null, hook.createFunction());
         }

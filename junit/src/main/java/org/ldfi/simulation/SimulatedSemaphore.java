@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.ldfi.simulation.MidRunCrashes.CrashError;
 import org.ldfi.simulation.Timeline.Event;
 import org.ldfi.simulation.Timeline.Step;
 
@@ -51,10 +52,15 @@ final class SimulatedSemaphore extends Semaphore {
         } finally {
             recordChange(context, isAdmitted ? Action.ACQUIRE : Action.TIME_OUT, caller);
         }
-        if (isAdmitted) {
-            run.crashes.addResource(context, this, () -> recordChange(context, Action.RELEASE, Step.ROOT));
+        try {
+            context.sleep(1);
+        } catch (CrashError e) {
+            // The caller has not entered the block that releases its permit.
+            if (isAdmitted) {
+                release();
+            }
+            throw e;
         }
-        context.sleep(1);
         // With no more calls than permits, none has waited or been rejected.
         if (permitCount < Integer.MAX_VALUE && context.reportSharedCounter(key, permitCount + 1)) {
             run.isStructured = false;
@@ -65,7 +71,6 @@ final class SimulatedSemaphore extends Semaphore {
     /** A handler that has crashed releases its permit at the crash time. */
     @Override
     public void release() {
-        run.crashes.removeResource(this);
         recordChange(run.getRunningContext(), Action.RELEASE, Step.ROOT);
     }
 

@@ -37,7 +37,6 @@ final class SimulationRun {
     final Timeline timeline;
     final VirtualClock clock;
     final MidRunCrashes crashes;
-    final Consumer<StackTraceElement> skippedBlockListener;
     final SharedObjects sharedObjects = new SharedObjects(this);
     /** What the handlers have thrown, innermost first. */
     final List<Throwable> exceptions = new ArrayList<>();
@@ -75,9 +74,7 @@ final class SimulationRun {
             Experiment experiment,
             Timeline timeline,
             VirtualClock clock,
-            Consumer<Error> errorListener,
-            Consumer<StackTraceElement> skippedBlockListener) {
-        this.skippedBlockListener = skippedBlockListener;
+            Consumer<Error> errorListener) {
         this.simulation = simulation;
         this.experiment = experiment;
         this.timeline = timeline;
@@ -244,7 +241,6 @@ final class SimulationRun {
         CallContext outerContext = CURRENT_CONTEXT.get();
         CURRENT_CONTEXT.set(context);
         try {
-            crashes.saveThreadLocals(context);
             context.resumeHandler("");
             return new Response(String.valueOf(handler.handle(context)), null);
         } catch (CrashError e) {
@@ -260,7 +256,6 @@ final class SimulationRun {
             recordError(e);
             throw e;
         } finally {
-            crashes.releaseResources(context);
             CURRENT_CONTEXT.set(outerContext);
             context.failedAssertions.stream()
                     .filter(assertion -> !exceptions.contains(assertion))

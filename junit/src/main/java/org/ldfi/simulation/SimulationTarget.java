@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -36,7 +35,6 @@ public final class SimulationTarget implements Target {
     private final VirtualClock baseClock;
     private final AtomicReference<@Nullable AbortedRun> firstAbortedRun = new AtomicReference<>();
     private final Map<Thread, Experiment> runningExperimentsByThread = new ConcurrentHashMap<>();
-    private final Set<StackTraceElement> skippedBlocks = new CopyOnWriteArraySet<>();
     private volatile @Nullable AbortedRun interruptedRun;
 
     /** @param exceptions what the handlers have thrown, innermost first */
@@ -112,17 +110,9 @@ public final class SimulationTarget implements Target {
                                 repetition.first().getEvidence()))
                 .map(difference -> difference
                         + "; keep no state in static fields or in the test instance, take ids from a counter that the"
-                        + " test method creates, and take other random numbers from CallContext.getRandom"
-                        + describeSkippedBlocks())
+                        + " test method creates, and take other random numbers from CallContext.getRandom")
                 .orElse(null);
         return new Replay(evidence.withDefaults(null, nondeterminism), run.exceptions);
-    }
-
-    private String describeSkippedBlocks() {
-        return skippedBlocks.isEmpty()
-                ? ""
-                : "; simulated crashes have skipped the finally or catch blocks at " + skippedBlocks
-                        + ", so create what those release in addStatefulService, or reset it in the test method";
     }
 
     /** Returns the first run that has thrown an error, or whose context was used after its end. */
@@ -135,8 +125,7 @@ public final class SimulationTarget implements Target {
         return runningExperimentsByThread.entrySet().stream()
                 .findFirst()
                 .map(entry -> {
-                    Throwable cause = new IllegalStateException(
-                            "the run has not ended; this is its stack" + describeSkippedBlocks());
+                    Throwable cause = new IllegalStateException("the run has not ended; this is its stack");
                     cause.setStackTrace(entry.getKey().getStackTrace());
                     return new AbortedRun(entry.getValue(), cause);
                 })
@@ -191,8 +180,7 @@ public final class SimulationTarget implements Target {
         for (int passCount = 0; passCount < MAX_PASS_COUNT; passCount++) {
             Simulation simulation = new Simulation();
             definition.accept(simulation);
-            SimulationRun run = new SimulationRun(
-                    simulation, experiment, timeline, clock, abortListener::accept, skippedBlocks::add);
+            SimulationRun run = new SimulationRun(simulation, experiment, timeline, clock, abortListener::accept);
             run.runClient();
             first = first == null ? run : first;
             if (timeline.isConsistent()) {

@@ -39,6 +39,14 @@ public final class StateHooks {
         }
     }
 
+    /** A future may have caught the error of a crash. Its fallbacks must not run. */
+    public static void checkCrash() {
+        CallContext context = SimulationRun.CURRENT_CONTEXT.get();
+        if (context != null && context.hasCrashed()) {
+            throw new MidRunCrashes.CrashError();
+        }
+    }
+
     /** Any handler may read the field, so a write of the client counts too. */
     public static void recordStaticWrite() {
         CallContext context = SimulationRun.CURRENT_CONTEXT.get();

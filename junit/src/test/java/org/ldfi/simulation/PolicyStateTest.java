@@ -14,7 +14,6 @@ import io.github.resilience4j.circuitbreaker.CircuitBreakerConfig;
 import io.github.resilience4j.circuitbreaker.CircuitBreakerConfig.TransitionCheckResult;
 import io.github.resilience4j.core.IntervalFunction;
 import io.github.resilience4j.ratelimiter.RateLimiter;
-import io.github.resilience4j.retry.Retry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,28 +79,6 @@ class PolicyStateTest {
                             return context.call("shop", 100);
                         }
                     });
-        });
-        FaultSet faults = FaultSet.parse(List.of("crash-before:shop@1#call-database-1"));
-
-        assertThat(target.run(new Experiment(1, Request.EMPTY, faults)).passed())
-                .isTrue();
-    }
-
-    @Test
-    void crashReleasesThePermitThatAFinallyBlockWouldRelease() {
-        SimulationTarget target = new SimulationTarget(simulation -> {
-            Bulkhead bulkhead = createBulkhead(1, 0);
-            simulation
-                    .addService("database", 1, context -> "ok")
-                    .addService("shop", 2, context -> {
-                        bulkhead.acquirePermission();
-                        try {
-                            return context.call("database", 10);
-                        } finally {
-                            bulkhead.onComplete();
-                        }
-                    })
-                    .setClient(context -> Retry.ofDefaults("shop").executeSupplier(() -> context.call("shop", 100)));
         });
         FaultSet faults = FaultSet.parse(List.of("crash-before:shop@1#call-database-1"));
 
